@@ -1,10 +1,11 @@
 //! Playing many drivers at once through the real client.
 
 use std::collections::{HashMap, VecDeque};
+use std::path::PathBuf;
 use std::sync::Arc;
 
-use ledgerline_client::Client;
 use ledgerline_client::saving::{ContributeError, Courier, Driver, Overlaps, Receipt, WithdrawError, Withdrawn};
+use ledgerline_client::{Client, files};
 use ledgerline_committee::{PublicKey, Signature, SigningKey};
 use ledgerline_ledger::Enrolment;
 use ledgerline_query::Origin;
@@ -72,6 +73,8 @@ struct Shared {
     courier: Courier,
     enrol: Enrol,
     keys: Keys,
+    /// Where the one driver's uploads are kept between commands.
+    remembered: Option<PathBuf>,
 }
 
 impl Loader {
@@ -98,7 +101,8 @@ impl Loader {
     fn new(home: &Home, link_key: &SigningKey, keys: Keys, enrol: Enrol) -> Self {
         let client = home.client(link_key);
         let courier = Courier::new(client.clone(), enrol(link_key.public()));
-        Self { shared: Arc::new(Shared { client, courier, enrol, keys }), overlaps: Overlaps::Unattended }
+        let remembered = matches!(keys, Keys::Own(_)).then(|| home.path().join(format!("tags-{}", link_key.public())));
+        Self { shared: Arc::new(Shared { client, courier, enrol, keys, remembered }), overlaps: Overlaps::Unattended }
     }
 
     /// For a driver who is there to be asked. Any indices are those of the whole file.
@@ -139,9 +143,11 @@ impl Loader {
 
     /// Withdraws all that a driver has sent.
     pub async fn withdraw(&self, driver_id: &str) -> Result<Withdrawn, WithdrawError> {
-        let Shared { courier, enrol, keys, .. } = &*self.shared;
         self.client().ready().await;
-        courier.withdraw(&mut Driver::new(&keys.of(driver_id), enrol)).await
+        let mut driver = self.shared.driver(driver_id);
+        let withdrawn = self.shared.courier.withdraw(&mut driver).await;
+        self.shared.remember(&driver);
+        withdrawn
     }
 
     /// Contributes each run, and reports each as it is acknowledged or refused. `runs` is read on a thread of its own. This
@@ -164,7 +170,10 @@ impl Loader {
                     let name = self.shared.keys.name(&loaded.driver_id);
                     match queues.get_mut(name).and_then(VecDeque::pop_front) {
                         Some(run) => _ = tasks.spawn(self.contribute(Some(driver), run)),
-                        None => _ = queues.remove(name),
+                        None => {
+                            self.shared.remember(&driver);
+                            queues.remove(name);
+                        }
                     }
                     weight -= loaded.rows.max(LEAST_WEIGHT);
                     report(loaded);
@@ -208,9 +217,24 @@ impl Keys {
 }
 
 impl Shared {
+    fn driver(&self, driver_id: &str) -> Driver {
+        let mut driver = Driver::new(&self.keys.of(driver_id), &self.enrol);
+        if let Some(Ok(bytes)) = self.remembered.as_ref().map(std::fs::read) {
+            driver.resume(self.client.network(), &bytes);
+        }
+        driver
+    }
+
+    /// Without the file the next command only takes longer.
+    fn remember(&self, driver: &Driver) {
+        if let Some(path) = &self.remembered {
+            _ = files::replace(path, &driver.remembered(self.client.network()));
+        }
+    }
+
     async fn contribute(self: Arc<Self>, driver: Option<Driver>, run: Run, overlaps: Overlaps) -> (Driver, Loaded) {
         let Run { driver_id, first_row, rows, trips, origin } = run;
-        let mut driver = driver.unwrap_or_else(|| Driver::new(&self.keys.of(&driver_id), &self.enrol));
+        let mut driver = driver.unwrap_or_else(|| self.driver(&driver_id));
         let exported = trips.as_ref().ok().filter(|_| matches!(origin, Origin::Export { .. })).cloned();
         let outcome = async { Ok(self.courier.contribute_from(&mut driver, trips?, &origin, &overlaps).await?) }.await;
         let missing_from =

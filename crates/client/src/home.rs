@@ -3,6 +3,7 @@
 //! ```text
 //! charter        all that a client trusts
 //! checkpoint     the last state that it verified
+//! tags-PSEUDONYM the uploads that a driver has made, so that `contribute` need not fetch them again
 //! hints          nodes through which to find the network, should those in the charter and the checkpoint be gone
 //! keys/          analyst.key, driver.key; on a local network also drivers.key, from which `load` derives each driver's,
 //!                enrolment.key and the member groups' keys

@@ -1,11 +1,12 @@
 //! A node's part in keeping the archive's fragments. `docs/design/archive.md` describes it.
 //!
 //! As the owner of some slots it [serves](serving) their fragments, [scrubs](scrubbing) them, and [hands on](handing) those of slots
-//! that have passed to others. As a member of a committee it [repairs](repairing) that partition's objects. On a network without an
-//! archive all of this waits for the first dealing of the slots.
+//! that have passed to others. As a member of a committee it [repairs](repairing) that partition's objects, and [recalls](recalling) drivers' uploads from them.
+//! On a network without an archive all of this waits for the first dealing of the slots.
 
 mod callers;
 mod handing;
+mod recalling;
 mod repairing;
 mod scrubbing;
 mod serving;
@@ -22,6 +23,7 @@ use ledgerline_node_core::{Node, NodeError};
 use ledgerline_seat::Seating;
 
 use crate::callers::Callers;
+use crate::recalling::Recalls;
 use crate::shelves::Shelves;
 
 /// However short the epoch, nothing here is done more often than a few times in this long.
@@ -34,6 +36,7 @@ pub struct Fragments {
     shelves: Arc<Shelves>,
     callers: Callers,
     catalogues: Catalogues,
+    recalls: Recalls,
     /// This node's latest, of each partition on whose committee it sits.
     tallies: Mutex<BTreeMap<PartitionId, Tally>>,
 }
@@ -41,8 +44,8 @@ pub struct Fragments {
 impl Fragments {
     /// It touches no file until it is asked something, or [runs](Self::run).
     pub fn new(node: Arc<Node>, seating: Arc<Seating>) -> Arc<Self> {
-        let (shelves, (callers, catalogues, tallies)) = (Shelves::new(node.clone()), Default::default());
-        Arc::new(Self { node, seating, shelves, callers, catalogues, tallies })
+        let (shelves, (callers, catalogues, recalls, tallies)) = (Shelves::new(node.clone()), Default::default());
+        Arc::new(Self { node, seating, shelves, callers, catalogues, recalls, tallies })
     }
 
     /// Does all that nobody asks for. It never ends.

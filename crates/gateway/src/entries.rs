@@ -1,17 +1,24 @@
 //! Carrying an analyst's signed question or cancellation, or a driver's signed withdrawal, to the log.
 
+use std::future::ready;
 use std::sync::Arc;
 
 use axum::Json;
 use axum::body::Bytes;
 use axum::extract::State;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use ledgerline_committee::{Member, PublicKey};
+use ledgerline_ledger::archive::{ArchivedWithdrawal, Proof};
 use ledgerline_ledger::{
-    Cancellation, Entry, Exclusion, History, JobRequest, PartitionId, Rejection, Signed, Withdrawal,
+    Cancellation, Entry, Exclusion, History, JobRequest, PartitionId, Rejection, Signed, Snapshot, Withdrawal,
 };
+use ledgerline_messages::directory::{DirectoryPart, FetchDirectory};
 use serde_json::{Value, json};
 
 use crate::Gateway;
 use crate::http::Problem;
+use crate::relay::PATIENCE;
 
 pub async fn ask(gateway: State<Arc<Gateway>>, body: Bytes) -> Result<Json<Value>, Problem> {
     let request: Signed<JobRequest> = borsh::from_slice(&body).map_err(Problem::malformed)?;
@@ -35,7 +42,34 @@ pub async fn receipt(gateway: State<Arc<Gateway>>, body: Bytes) -> Result<Vec<u8
         return Err(Problem::unavailable("this gateway knows of no such batch"));
     }
     let against = || replica.until(|current| current.state.history(history).ok().cloned());
-    borsh::to_vec(&follower.proofs(history, batch, 1, against).await[0]).map_err(Problem::unavailable)
+    let is_retired =
+        |now: &Arc<Snapshot>| (batch < now.state.partition(partition).ok()?.boundary().batches()).then_some(());
+    tokio::select! {
+        biased;
+        () = replica.until(is_retired) => Err(Problem::unavailable("that batch is retired")),
+        proofs = follower.proofs(history, batch, 1, against) => borsh::to_vec(&proofs[0]).map_err(Problem::unavailable),
+    }
+}
+
+/// The proof of a driver's account in the archive, which a withdrawal must carry if its first upload is retired.
+pub async fn account(gateway: State<Arc<Gateway>>, body: Bytes) -> Result<Vec<u8>, Problem> {
+    let driver: PublicKey = borsh::from_slice(&body).map_err(Problem::malformed)?;
+    let current = gateway.host.follower().replica().current();
+    let partition = current.state.partition_of(&driver).map_err(Problem::unavailable)?;
+    let table = partition.archive().settled().ok_or_else(|| Problem::unavailable("nothing is archived"))?;
+    let fetch = FetchDirectory { partition: partition.id, table: table.number(), part: DirectoryPart::Account(driver) };
+    let ask = async |member: &Member| {
+        let bytes = gateway.call(&member.id, fetch, PATIENCE).await.ok()??;
+        borsh::from_slice::<Proof>(&bytes).ok()?.account(&table.directory, &driver).map(|_| bytes)
+    };
+    let mut answers = FuturesUnordered::from_iter(partition.committee.members.iter().map(ask)).filter_map(ready);
+    answers.next().await.ok_or_else(|| Problem::unavailable("no member gave the account"))
+}
+
+pub async fn withdraw_archived(gateway: State<Arc<Gateway>>, body: Bytes) -> Result<Json<Value>, Problem> {
+    let withdrawal: Signed<ArchivedWithdrawal> = borsh::from_slice(&body).map_err(Problem::malformed)?;
+    settle(&gateway, Entry::Exclusion(Exclusion::OfArchived(withdrawal))).await?;
+    Ok(Json(json!({})))
 }
 
 pub async fn withdraw(gateway: State<Arc<Gateway>>, body: Bytes) -> Result<Json<Value>, Problem> {

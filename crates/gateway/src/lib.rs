@@ -47,11 +47,14 @@ pub async fn serve(listener: TcpListener, host: Arc<dyn Host>) -> Infallible {
         .route("/v1/health", get(status::health))
         .route("/v1/members/{member}/offer", post(relay::offer))
         .route("/v1/members/{member}/inquire", post(relay::inquire))
+        .route("/v1/members/{member}/recall", post(relay::recall))
         .route("/v1/testimony", post(relay::testimony))
         .route("/v1/jobs", post(entries::ask))
         .route("/v1/cancellations", post(entries::cancel))
         .route("/v1/receipts", post(entries::receipt))
         .route("/v1/withdrawals", post(entries::withdraw))
+        .route("/v1/accounts", post(entries::account))
+        .route("/v1/archived-withdrawals", post(entries::withdraw_archived))
         .layer(CorsLayer::permissive());
     let gateway = Gateway { host, remembered: Default::default(), queues: Default::default() };
     http::serve(listener, routes.with_state(Arc::new(gateway))).await

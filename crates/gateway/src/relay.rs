@@ -11,7 +11,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use ledgerline_committee::PublicKey;
 use ledgerline_ledger::Statement;
-use ledgerline_messages::saving::{Fate, Inquire, Offer, Refusal};
+use ledgerline_messages::saving::{Fate, Inquire, Offer, RecallArchived, Refusal};
 use ledgerline_messages::testimony::{Account, Testify};
 use ledgerline_messages::wire;
 use ledgerline_messages::wire::Call;
@@ -23,7 +23,9 @@ use crate::{Gateway, Lanes};
 
 /// A member may make an offer wait for room in its pool.
 const OFFER_PATIENCE: Duration = Duration::from_secs(30);
-const PATIENCE: Duration = Duration::from_secs(10);
+/// It is longer than a member takes, and shorter than a page waits.
+const RECALL_PATIENCE: Duration = Duration::from_secs(13);
+pub const PATIENCE: Duration = Duration::from_secs(10);
 
 /// What waits here, and so not at the members.
 pub struct Queues {
@@ -69,6 +71,19 @@ pub async fn offer(
 pub async fn inquire(gateway: State<Arc<Gateway>>, member: Path<String>, body: Bytes) -> Result<Json<Value>, Problem> {
     let inquiry: Inquire = borsh::from_slice(&body).map_err(Problem::malformed)?;
     gateway.call(&member.parse().map_err(Problem::malformed)?, inquiry, PATIENCE).await.map(describe)
+}
+
+/// A member that gives no answer has given none. Only this gateway's own failures are errors, so that the page knows whom to leave.
+pub async fn recall(
+    gateway: State<Arc<Gateway>>,
+    Extension(caller): Extension<Caller>,
+    member: Path<String>,
+    body: Bytes,
+) -> Result<Bytes, Problem> {
+    let recall: RecallArchived = borsh::from_slice(&body).map_err(Problem::malformed)?;
+    let member = member.parse().map_err(Problem::malformed)?;
+    let _place = gateway.queues.matters.enter(caller).await.ok_or_else(Problem::hurried)?;
+    Ok(wire::encode(&gateway.call(&member, recall, RECALL_PATIENCE).await.ok().flatten()))
 }
 
 fn describe(fate: Fate) -> Json<Value> {

@@ -267,6 +267,11 @@ impl Exclusions {
         self.withdrawals(driver).any(|removal| removal.saved.contains(&saved))
     }
 
+    /// The positions that a driver's withdrawals cover, whether or not those have taken effect.
+    pub fn withdrawn_by(&self, driver: &PublicKey) -> impl Iterator<Item = RangeInclusive<Position>> {
+        self.withdrawals(driver).map(|removal| removal.saved.clone())
+    }
+
     /// Whether a version leaves out anything that a driver has withdrawn. Its later trips may be those very ones, sent again.
     pub fn has_withdrawn(&self, version: Position, driver: &PublicKey) -> bool {
         self.withdrawals(driver).any(|removal| removal.is_in_effect(version))

@@ -24,7 +24,9 @@ use crate::directory::FetchDirectory;
 use crate::fragments::{AskOwner, AskTally, Tally};
 use crate::repair_sessions::{Adopt, Approve, Certify, Claim, Confirm, Countersign, Join, Rummage};
 use crate::rounds::{News, Order, Ready, Vote, Watch};
-use crate::saving::{AwaitSaved, Fate, FetchPapers, Inquire, Introduce, Offer, Papers, Recall, Recalled};
+use crate::saving::{
+    AwaitSaved, Fate, FetchPapers, Inquire, Introduce, Offer, Papers, Recall, RecallArchived, Recalled, Recollection,
+};
 use crate::testimony::{Testify, Testimony};
 
 /// What is sent without waiting for an answer. It may be lost.
@@ -133,6 +135,7 @@ calls! {
     FetchDirectory => Option<Vec<u8>>,
     AskOwner => Vec<u8>,
     AskTally => Option<Tally>,
+    RecallArchived => Option<Recollection>,
 }
 
 /// Asks for the log beyond a height. If there is none yet, the node waits up to [`Follow::WAIT`] for some.

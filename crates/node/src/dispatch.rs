@@ -117,7 +117,7 @@ impl Parts {
             Request::Recall(call) => answer(call, |call| self.intake.recall(call)).await,
             Request::Testify(call) => {
                 let gateway = (self.standing(&from) == Standing::Node).then_some(from);
-                answer(call, |call| witness::testify(&self.node, &self.intake, gateway, call)).await
+                answer(call, |call| witness::testify(&self.node, (&self.intake, &self.seating), gateway, call)).await
             }
             Request::FetchPapers(call) => answer(call, |call| self.seating.serve_papers(from, call)).await,
             Request::FetchDirectory(call) => answer(call, |call| self.fragments.directory(from, call)).await,
@@ -130,6 +130,7 @@ impl Parts {
             Request::Certify(call) => answer(call, |call| self.keeping.certify(from, call)).await,
             Request::Countersign(call) => answer(call, |call| self.keeping.countersign(from, call)).await,
             Request::AskOwner(call) => answer(call, |call| self.fragments.answer(from, call)).await,
+            Request::RecallArchived(call) => answer(call, |call| self.fragments.recall(call)).await,
             Request::AskTally(call) => answer(call, |call| async move { self.fragments.tally(call) }).await,
             Request::Gaps(call) => answer(call, |call| async move { self.amending.gaps(call) }).await,
             Request::StandIns(call) => answer(call, |call| self.amending.serve(from, call)).await,

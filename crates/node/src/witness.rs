@@ -13,18 +13,18 @@ use ledgerline_committee::PublicKey;
 use ledgerline_gateway::Lanes;
 use ledgerline_intake::Intake;
 use ledgerline_ledger::{Event, JobId, JobRequest, Position, Record, Snapshot, Stage, Statement, Volumes};
-use ledgerline_messages::saving::{Filing, Recall};
 use ledgerline_messages::testimony::{Account, Matter, Selection, Testify, Testimony};
 use ledgerline_messages::wire;
 use ledgerline_node_core::Node;
 use ledgerline_query::budget::metered;
 use ledgerline_query::{Answer, Plan, Question, Refusal};
+use ledgerline_seat::Seating;
 use ledgerline_sharing::Digest;
 use serde_json::{Value, json};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
-use crate::blocking;
+use crate::{blocking, uploads};
 
 /// How many questions are listed.
 const LISTED: usize = 20;
@@ -47,7 +47,7 @@ static CALLERS: Lanes<Option<PublicKey>> = Lanes::new(1, usize::MAX);
 
 pub async fn testify(
     node: &Arc<Node>,
-    intake: &Intake,
+    (intake, seating): (&Intake, &Seating),
     gateway: Option<PublicKey>,
     asked: Testify,
 ) -> Option<Testimony> {
@@ -59,7 +59,7 @@ pub async fn testify(
     }
     let _place = if asked.matter.takes_turns() { CALLERS.enter(gateway).await } else { None };
     let found = match asked.matter.clone() {
-        Matter::Uploads { driver, from } => uploads(node, intake, PublicKey(driver), from).await?,
+        Matter::Uploads { driver, from } => uploads::account(node, intake, seating, PublicKey(driver), from).await?,
         Matter::Cost { question } => cost(node.clone(), question).await,
         Matter::Questions => questions(node, |_| true).await?,
         Matter::Search { text } => questions(node, |question| mentions(question, &text)).await?,
@@ -76,33 +76,6 @@ pub async fn testify(
     };
     let account = Account(json!({"asked": asked, "found": found}).to_string());
     Some(Testimony { signature: node.keys().signing.sign(&account.digest(node.network())), account })
-}
-
-/// Receipts and withdrawals rest on this, so it is of a state that is later than the call. An upload that is withdrawn or
-/// lost has no tags, so that its trips can be sent again. `kept` has the positions of all the others, asked for or not.
-async fn uploads(node: &Node, intake: &Intake, driver: PublicKey, from: u64) -> Option<Value> {
-    let seen = node.follower().catch_up().await.state.position();
-    let recalled = intake.recall(Recall { driver, from, seen: Some(seen) }).await?;
-    let (mut places, current) = (intake.places_of(&driver)?, node.replica().current());
-    let (partition, exclusions) = (current.state.partition_of(&driver).ok()?, current.state.exclusions());
-    let is_kept = |batch, position| !partition.lost.contains(batch) && !exclusions.is_withdrawn(&driver, position);
-    node.log.can_vouch_for(&current.state).await.then_some(())?;
-    let uploads = recalled.filings.iter().map(|filing @ &Filing { position, .. }| {
-        let papers = filing.papers.as_ref().filter(|_| is_kept(filing.record, position));
-        let (nonce, tags) =
-            papers.map(|it| (hex::encode(it.manifest.nonce), hex::encode(&it.tags))).unwrap_or_default();
-        json!({"position": position.0, "batch": filing.record, "nonce": nonce, "tags": tags, "link": filing.link().to_string()})
-    });
-    places.truncate(recalled.uploads as usize);
-    places.retain(|&(batch, position)| is_kept(batch, position));
-    let in_doubt = partition.in_doubt(current.state.roster());
-    Some(json!({
-        "count": recalled.uploads,
-        "uploads": Vec::from_iter(uploads),
-        "kept": Vec::from_iter(places.iter().map(|place| place.1.0)),
-        "in_doubt": Vec::from_iter(places.iter().filter(|place| in_doubt.contains(place.0)).map(|place| place.1.0)),
-        "revoked": exclusions.is_revoked(&driver),
-    }))
 }
 
 async fn cost(node: Arc<Node>, question: Question) -> Value {

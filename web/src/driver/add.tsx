@@ -103,7 +103,7 @@ export function Add(own: Own) {
 function useRecalled({ pool, wallet }: Own, choices: number) {
   const [driver] = useLoaded(async (watch) => {
     if (choices === 0) return undefined;
-    const driver = driverOf(wallet);
+    const driver = driverOf(pool, wallet);
     await new Courier(pool, driver, watch, false).recall();
     return driver;
   }, `${choices} ${wallet.resets} ${wallet.receipts?.length}`);

@@ -76,7 +76,7 @@ export function Contribute({ pool, wallet, amend, trips, recalled, onSending, wi
     work.start(async (watch) => {
       setInDoubt(undefined);
       setReceipt(undefined);
-      const driver = driverOf(wallet);
+      const driver = driverOf(pool, wallet);
       const courier = new Courier(pool, driver, watch);
       courier.offered = offered;
       courier.others = others;

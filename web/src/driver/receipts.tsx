@@ -17,7 +17,7 @@ export function Receipts(own: Own & { withdrawal: Withdrawal }) {
   const { pool, wallet } = own;
   const [checks, setChecks] = useState(0);
   const [held, work] = useLoaded(async (watch) => {
-    const driver = driverOf(wallet);
+    const driver = driverOf(pool, wallet);
     await pool.persist(watch, () => pool.bulletin(0));
     return { driver, partition: await new Courier(pool, driver, watch, false).recall() };
   }, `${checks} ${wallet.resets} ${wallet.receipts?.length}`);
@@ -75,7 +75,7 @@ function Elsewhere({
   const [[receipt, setReceipt], work] = [useState<Receipt>(), useWork()];
   const get = () =>
     work.start(async (watch) => {
-      const got = await new Courier(pool, driverOf(wallet), watch).receiptOf(sequence);
+      const got = await new Courier(pool, driverOf(pool, wallet), watch).receiptOf(sequence);
       // A device with no room still offers it for download.
       await amend((kept) => withReceipt(kept, got)).catch(() => setReceipt(got));
     });

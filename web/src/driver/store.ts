@@ -3,6 +3,7 @@
 
 import { openDB } from "idb";
 import type { Drafted, Receipt } from "../saving/courier.ts";
+import type { Remembered, Shelf } from "../saving/driver.ts";
 import type { EarlierAnswers } from "../trips/earlier-answers.ts";
 import type { Memory } from "../trips/remembering.ts";
 import { stash, stashed } from "../ui/stash.ts";
@@ -48,7 +49,7 @@ function placed(receipt: Receipt, receipts: Receipt[]): Receipt[] {
 
 /** Returns a network's wallet, after any `change`. That starts from what is stored, which another tab may have added to. */
 export async function transact(network: string, change?: (wallet: Wallet) => Wallet): Promise<Wallet> {
-  const database = await openDB(DATABASE, 1, { upgrade: (empty) => void empty.createObjectStore(WALLETS) });
+  const database = await open();
   try {
     const { store, done } = database.transaction(WALLETS, "readwrite", { durability: "strict" });
     const work = async () => {
@@ -56,6 +57,7 @@ export async function transact(network: string, change?: (wallet: Wallet) => Wal
       if (!change) return found;
       const changed = change(found);
       await store.put(changed, network);
+      if (changed.secret !== found.secret) await store.delete(shelfName(network));
       return changed;
     };
     const [wallet] = await Promise.all([work(), done]);
@@ -66,6 +68,29 @@ export async function transact(network: string, change?: (wallet: Wallet) => Wal
   }
 }
 
+/** The uploads of a wallet's key. They lie beside the wallet, which is written far more often, and go when its key does. */
+export function shelfOf(network: string, secret: string): Shelf {
+  const use = async (remembered?: Remembered): Promise<Remembered | undefined> => {
+    const database = await open();
+    try {
+      const { store, done } = database.transaction(WALLETS, remembered ? "readwrite" : "readonly");
+      const work = async () => {
+        if (migrated(await store.get(network), network).secret !== secret) return undefined;
+        return remembered ? void (await store.put!(remembered, shelfName(network))) : store.get(shelfName(network));
+      };
+      return (await Promise.all([work(), done]))[0];
+    } finally {
+      database.close();
+    }
+  };
+  return {
+    read: () => use().catch(() => undefined),
+    write: async (remembered) => void (await use(remembered).catch(() => {})),
+  };
+}
+
+const open = () => openDB(DATABASE, 1, { upgrade: (empty) => void empty.createObjectStore(WALLETS) });
+const shelfName = (network: string) => `uploads ${network}`;
 const formerName = (network: string) => `ledgerline ${network}`;
 
 /**

@@ -42,7 +42,7 @@ export function Unconfirmed({ pool, wallet, amend }: Own) {
     // A sending that ends with its receipt frees the lock too, and a tab in the background hears of that late.
     if (noncesOf(await transact(pool.charter.network)) !== nonces) return;
     setNews({ of: nonces, is: "asking" });
-    const driver = driverOf(wallet);
+    const driver = driverOf(pool, wallet);
     const courier = new Courier(pool, driver, watch);
     for (let tries = 0; ; tries++) {
       const receipt = await courier.receiptFor(unconfirmed);

@@ -6,7 +6,7 @@ import { Refusal } from "../pool/trouble.ts";
 import { Driver } from "../saving/driver.ts";
 import { unhex } from "../sharing/borsh.ts";
 import { t } from "../ui/language.ts";
-import { type Wallet, transact } from "./store.ts";
+import { type Wallet, shelfOf, transact } from "./store.ts";
 
 /** It ends once the disk has the change. */
 export type Amend = (change: (wallet: Wallet) => Wallet) => Promise<void>;
@@ -35,7 +35,8 @@ export function useWallet(network: string): [Wallet | "unavailable" | undefined,
   return [wallet, amend];
 }
 
-export const driverOf = ({ secret, enrolment }: Wallet) => new Driver(unhex(secret!), unhex(enrolment!));
+export const driverOf = ({ charter }: Pool, { secret, enrolment }: Wallet) =>
+  new Driver(unhex(secret!), unhex(enrolment!), shelfOf(charter.network, secret!));
 
 /** What each part of the driver's page is given. */
 export interface Own {

@@ -33,7 +33,7 @@ export function useWithdrawal({ pool, wallet, amend }: Own) {
     isAskedHere.current = false;
     work.start(async (watch) => {
       setDone(false);
-      await withdraw(pool, watch, driverOf(wallet), meant).finally(() => watch.signal.aborted || mark(undefined));
+      await withdraw(pool, watch, driverOf(pool, wallet), meant).finally(() => watch.signal.aborted || mark(undefined));
       setDone(true);
     });
   }, [wallet.withdrawing]);

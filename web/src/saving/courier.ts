@@ -10,7 +10,8 @@ import type { Trip } from "../trips/trip.ts";
 import { t } from "../ui/language.ts";
 import { Delivery } from "./delivery.ts";
 import { MAX_ROWS, draft, rowsOf } from "./draft.ts";
-import { type Driver, type Saved, hasTrips, isGone } from "./driver.ts";
+import { type Driver, hasTrips, isGone } from "./driver.ts";
+import { Overtaken, Recall } from "./recall.ts";
 import { type Sifted, sift } from "./sifting.ts";
 
 /** How long the log is watched for an upload before it is pressed again, through another gateway. */
@@ -37,7 +38,7 @@ export interface Receipt {
   position: number;
   /** The uploads that hold them. */
   uploads: { sequence: number; nonce: string; position: number }[];
-  /** Members' signed word that the driver has uploads at those positions. It holds no tags, so it is short. */
+  /** Members' signed word that the driver has uploads at those positions, or archived ones that add up to a hash. It holds no tags, so it is short. */
   testimony: Testimony[];
 }
 
@@ -58,28 +59,10 @@ export interface Progress {
   sent: number;
 }
 
-/** What members say of a driver's uploads, each from a state that is later than the question. */
-interface Account {
-  count: number;
-  /** Some of them, from the one that was asked for. */
-  uploads: Saved[];
-  /** The positions of all that are neither withdrawn nor lost, and of those among them that too few members hold. */
-  kept: number[];
-  in_doubt: number[];
-  revoked: boolean;
-}
-
 /** Nothing is sent until the driver has said which of these trips are other work than the saved ones that they resemble. */
 export class InDoubt extends Error {
   constructor(readonly trips: Trip[]) {
     super(`${trips.length} trips may have been sent before`);
-  }
-}
-
-/** Uploads that the work rested on have been withdrawn or lost while it went on. */
-export class Overtaken extends Refusal {
-  constructor() {
-    super(t("Some of your trips were taken back or lost meanwhile. Try again."));
   }
 }
 
@@ -101,6 +84,7 @@ export class Courier {
   readonly drafted = new Set<string>();
   /** It is awaited before any share of an upload leaves. */
   onDraft?: (drafted: Drafted) => Promise<void>;
+  private recalling?: Recall;
 
   constructor(
     private readonly pool: Pool,
@@ -236,7 +220,9 @@ export class Courier {
     });
     // Those in doubt will be rescued, or else given up. Its own were signed for a moment ago.
     const isInDoubt = uploads.some(
-      ({ nonce, position }) => !this.drafted.has(nonce) && found.in_doubt.includes(position),
+      ({ sequence, nonce, position }) =>
+        !this.drafted.has(nonce) &&
+        (sequence < (found.archived?.first ?? 0) ? found.archived!.in_doubt : found.in_doubt.includes(position)),
     );
     if (isInDoubt || found.uploads.length > 0) throw new Trouble("waiting");
     return {
@@ -255,26 +241,8 @@ export class Courier {
     return partitionOf(await this.pool.sitting(), this.driver.pseudonym);
   }
 
-  /** Learns the driver's latest uploads, and stops if any that it knew of has gone since, or come back. Returns the last account. */
-  private async learn(members: Member[]) {
-    const { pseudonym, uploads } = this.driver;
-    for (;;) {
-      const matter = { about: "uploads", driver: hex(pseudonym), from: uploads.length } as const;
-      const { position } = await this.pool.bulletin();
-      const { found, testimony } = await this.pool.ask<Account>(members, matter, this.quorum);
-      const kept = new Set(found.kept);
-      if (found.count < uploads.length || uploads.some((upload) => isGone(upload) === kept.has(upload.position))) {
-        throw new Overtaken();
-      }
-      found.uploads.forEach((upload) => this.driver.learn(upload));
-      if (uploads.length >= found.count) {
-        // A partition that has lost everything gives the numbers of those that are gone to others.
-        if (kept.size > uploads.filter((upload) => !isGone(upload)).length) throw new Overtaken();
-        this.driver.seen = position;
-        return { found, testimony };
-      }
-      if (found.uploads.length === 0) throw new Trouble("waiting");
-    }
+  private learn(members: Member[]) {
+    return (this.recalling ??= new Recall(this.pool, this.driver, this.watch, this.quorum)).learn(members);
   }
 }
 

@@ -20,6 +20,47 @@ export interface Saved {
   link: string;
 }
 
+/** Some first uploads of a driver, as its account in the archive counts them. A later recall begins after those. */
+export interface Checkpoint {
+  count: number;
+  hash: string;
+}
+
+export const NO_CHECKPOINT: Checkpoint = { count: 0, hash: "00".repeat(32) };
+
+/** What members say of a driver in a partition that has retired some batches. */
+export interface Archived extends Checkpoint {
+  /** The sequence number of its first upload that is not retired. The account may count later ones too. */
+  first: number;
+  /** Of the uploads that it counts: the link of the last, and the rows of all. */
+  link: string;
+  rows: number;
+  /** How many objects a recall may have to read. */
+  objects: number;
+  /** The first position under each of its keys. */
+  keys: number[];
+  /** Ranges of positions, and of batches. Both are inclusive. */
+  withdrawn: [number, number][];
+  lost: [number, number][];
+  /** Whether too few members hold the keys. */
+  in_doubt: boolean;
+}
+
+/** What a device keeps between visits. All of it is public, so its tags are still encrypted. */
+export interface Remembered {
+  uploads: Saved[];
+  checkpoint: Checkpoint;
+}
+
+/** Where it keeps that. Neither call may fail: without it, a visit only takes longer. */
+export interface Shelf {
+  read(): Promise<Remembered | undefined>;
+  write(remembered: Remembered): Promise<void>;
+}
+
+/** What is left of an upload that has been withdrawn, or lost. */
+export const gone = (upload: Saved): Saved => ({ ...upload, nonce: "", tags: "" });
+
 /** Whether it has been withdrawn, or lost. */
 export const isGone = (upload: Saved) => upload.nonce === "";
 
@@ -34,12 +75,16 @@ export class Driver {
   readonly saved = new Map<string, number>();
   /** A position of the era in which members last bore all that out. */
   seen = 0;
+  checkpoint = NO_CHECKPOINT;
+  /** What members last said of its archived uploads. */
+  archived?: Archived;
   private readonly tagging: Bytes;
 
   constructor(
     readonly secret: Bytes,
     /** The cooperative's signature on the pseudonym. */
     readonly enrolment: Bytes,
+    readonly shelf?: Shelf,
   ) {
     this.pseudonym = publicKey(secret);
     this.tagging = derive(secret, text("tags"));

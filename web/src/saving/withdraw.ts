@@ -4,20 +4,33 @@ import { partitionOf } from "../pool/bulletin.ts";
 import { json } from "../pool/gateways.ts";
 import type { Pool } from "../pool/pool.ts";
 import { Refusal, Trouble, type Watch } from "../pool/trouble.ts";
-import { join, u32, u64, unhex } from "../sharing/borsh.ts";
+import { type Bytes, join, u32, u64, unhex } from "../sharing/borsh.ts";
 import { digest } from "../sharing/digest.ts";
 import { sign } from "../sharing/keys.ts";
-import { Courier, type Drafted, Overtaken } from "./courier.ts";
-import { Driver, type Saved, hasTrips } from "./driver.ts";
+import { Courier, type Drafted } from "./courier.ts";
+import { Driver, type Remembered, type Saved, type Shelf, hasTrips } from "./driver.ts";
+import { Overtaken } from "./recall.ts";
 
-/** The page signs the receipt unread. It names the batch itself, and the log takes no receipt but that batch's. */
-async function post(pool: Pool, { pseudonym, enrolment, secret }: Driver, { batch }: Saved, last: Saved) {
+/**
+ * The page signs the proof unread: of the first upload's batch, or else of the driver's account in the archive. It names that batch
+ * or position itself, and the log takes no proof but of that.
+ */
+async function post(
+  pool: Pool,
+  { pseudonym, enrolment, secret, uploads, archived }: Driver,
+  first: Saved,
+  last: Saved,
+) {
   const bulletin = await pool.sitting();
-  const partition = partitionOf(bulletin, pseudonym);
-  const receipt = await pool.gateways.call("receipts", join(u32(partition.id), u64(batch)), (bytes) => bytes);
-  const withdrawal = join(pseudonym, enrolment, u64(batch), receipt, u64(last.position), u64(bulletin.timeMs));
-  const signature = sign(secret, digest("withdrawal", unhex(pool.charter.network), withdrawal));
-  await pool.gateways.call("withdrawals", join(withdrawal, pseudonym, signature), json);
+  const fetch = (path: string, body: Bytes) => pool.gateways.call(path, body, (bytes) => bytes);
+  const key = uploads.indexOf(first) < (archived?.first ?? 0) && archived!.keys.findLast((at) => at <= first.position);
+  const batch = join(u32(partitionOf(bulletin, pseudonym).id), u64(first.batch));
+  const [domain, path, beginning] = key
+    ? ["withdrawal of archived uploads", "archived-withdrawals", join(await fetch("accounts", pseudonym), u64(key))]
+    : ["withdrawal", "withdrawals", join(u64(first.batch), await fetch("receipts", batch))];
+  const withdrawal = join(pseudonym, enrolment, beginning, u64(last.position), u64(bulletin.timeMs));
+  const signature = sign(secret, digest(domain, unhex(pool.charter.network), withdrawal));
+  await pool.gateways.call(path, join(withdrawal, pseudonym, signature), json);
 }
 
 /** The uploads that a driver meant, if that was some time ago: those up to a position, and those that this device had begun. */
@@ -31,17 +44,19 @@ export interface Meant {
  * It takes all that was sent when it began: crates/client/src/saving/withdrawing.rs. What another device sends meanwhile may stay.
  */
 export async function withdraw(pool: Pool, watch: Watch, driver: Driver, meant?: Meant): Promise<void> {
-  const afresh = () => new Driver(driver.secret, driver.enrolment);
+  let remembered: Remembered | undefined;
+  const inMemory: Shelf = { read: async () => remembered, write: async (it) => void (remembered = it) };
+  const afresh = () => new Driver(driver.secret, driver.enrolment, driver.shelf ?? inMemory);
   // That the committee answers does not mean that the trouble is over.
   const recalling: Watch = { signal: watch.signal, heldUp: (trouble) => trouble && watch.heldUp(trouble) };
-  const recall = async (): Promise<Saved[]> => {
+  const recall = async (): Promise<Driver> => {
     const fresh = afresh();
     await new Courier(pool, fresh, recalling).recall();
-    return fresh.uploads;
+    return fresh;
   };
   const isMeant = ({ position, nonce }: Saved) =>
     !meant || position <= meant.through || meant.stopped.some((it) => it.nonce === nonce);
-  const next = (await recall()).length;
+  const next = (await recall()).uploads.length;
   // What is saved is taken back even if the committee will save nothing more.
   const spend = (): Promise<Refusal | void> =>
     new Courier(pool, afresh(), watch).spend(next).catch((error) => {
@@ -49,14 +64,14 @@ export async function withdraw(pool: Pool, watch: Watch, driver: Driver, meant?:
       return error instanceof Overtaken ? spend() : error;
     });
   const refusal = await spend();
-  let uploads = await recall();
-  const last = uploads.slice(0, next + 1).findLast((upload) => hasTrips(upload) && isMeant(upload));
-  const firstKept = () => last && uploads.find((upload) => hasTrips(upload) && upload.position <= last.position);
+  let known = await recall();
+  const last = known.uploads.slice(0, next + 1).findLast((upload) => hasTrips(upload) && isMeant(upload));
+  const firstKept = () => last && known.uploads.find((upload) => hasTrips(upload) && upload.position <= last.position);
   await pool.persist(watch, async () => {
     const first = firstKept();
     if (!first) return;
-    await post(pool, driver, first, last!);
-    uploads = await recall();
+    // Its batch may have been retired meanwhile, and a later try must know.
+    await post(pool, known, first, last!).finally(async () => (known = await recall()));
     if (firstKept()) throw new Trouble("waiting");
   });
   if (refusal) throw refusal;

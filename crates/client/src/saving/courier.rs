@@ -5,24 +5,21 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use futures::StreamExt;
 use futures::future::join_all;
-use futures::stream::FuturesUnordered;
 use ledgerline_committee::{Committee, PublicKey};
 use ledgerline_ledger::{Enrolment, Era, Partition, PartitionId, Position, Ranges, Snapshot, State};
-use ledgerline_messages::saving::{AwaitSaved, Filing, MAX_ROWS, Recall, Refusal};
+use ledgerline_messages::saving::{AwaitSaved, Filing, MAX_ROWS, Manifest, Refusal};
 use ledgerline_messages::wire::Secured;
 use ledgerline_query::{Origin, Trip, TripError};
 use ledgerline_sharing::Seed;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, timeout};
 
 use super::Driver;
 use super::delivery::{Delivery, Depot};
 use super::draft::Draft;
 use super::links::Links;
-use super::receipts::{Receipts, Slot};
+use super::receipts::Receipts;
 use super::securing::Securing;
 use super::sifting::{Overlaps, Sent, Standing};
 use super::tag::Tag;
@@ -195,7 +192,8 @@ impl Courier {
         }
     }
 
-    /// Whether an upload is on its way for the first time. On a slow line that can take hours, and nothing is wrong.
+    /// Whether an upload is on its way for the first time, or archived ones are being recalled. On a slow line that can take hours,
+    /// and nothing is wrong.
     pub fn is_sending(&self) -> bool {
         Arc::strong_count(&self.depot.sending) > 1
     }
@@ -296,8 +294,11 @@ impl Courier {
         let taken = delivery.run().await.map_err(ContributeError::Refused)?;
         let Some(papers) = delivery.draft.papers().filter(|papers| papers.digest() == taken.digest) else {
             // Another device, or this one before a crash, got there first.
-            self.recall(partition, committee, driver, delivery.draft.manifest.sequence + 1).await;
-            return Ok(None);
+            let Manifest { sequence, nonce, .. } = delivery.draft.manifest;
+            self.recall(partition, committee, driver, sequence + 1).await;
+            // Or else it is this very upload, and was archived before the client heard of it.
+            let known = driver.chain.uploads.get(sequence as usize);
+            return Ok(known.filter(|it| it.tags.as_ref().is_some_and(|tags| tags.0 == nonce)).map(|it| it.position));
         };
         driver.learn(&Filing { record: taken.record, position: taken.position, papers: Some(papers) });
         replica.until(|current| (current.state.position() >= taken.position).then_some(())).await;
@@ -316,76 +317,6 @@ impl Courier {
     async fn window(&self, partition: PartitionId, trips: usize) -> OwnedSemaphorePermit {
         let window = lock(&self.windows).entry(partition).or_insert_with(|| Semaphore::new(WINDOW).into()).clone();
         window.acquire_many_owned(trips.clamp(LEAST_WEIGHT, WINDOW) as u32).await.expect("it is never closed")
-    }
-
-    /// Learns the driver's uploads, of which there are known to be `at_least` so many, from any one member. If that member
-    /// hides the latest, the next upload has a spent sequence number, and the committee says so.
-    pub(super) async fn recall(
-        &self,
-        partition: PartitionId,
-        committee: &Committee,
-        driver: &mut Driver,
-        at_least: u64,
-    ) {
-        let mut backoff = PATIENCE;
-        loop {
-            let patience = backoff.advance();
-            for member in self.depot.links.likeliest(committee) {
-                // One that drips its answers is left too, and the next goes on from there.
-                let began = Instant::now();
-                while began.elapsed() < patience {
-                    self.forget(driver);
-                    let recall = Recall { driver: driver.pseudonym(), from: driver.next_sequence(), seen: None };
-                    let Some(Some(recalled)) = self.depot.links.call(member, recall, patience).await else { break };
-                    _ = timeout(patience, self.learn(partition, committee, driver, recalled.filings)).await;
-                    if driver.next_sequence() >= recalled.uploads.max(at_least) {
-                        return;
-                    } else if driver.next_sequence() == recall.from {
-                        break;
-                    }
-                }
-            }
-            sleep(PAUSE).await;
-        }
-    }
-
-    /// Believes a chain of filings if the log has the last, and at the sequence number that makes the first the driver's
-    /// next. They are one chain, unless the member lies or a device has left a link out.
-    async fn learn(&self, partition: PartitionId, committee: &Committee, driver: &mut Driver, filings: Vec<Filing>) {
-        for chain in filings.chunk_by(Filing::precedes) {
-            let (last, earlier) = chain.split_last().expect("a chunk is not empty");
-            let slot = (driver.pseudonym(), driver.next_sequence() + earlier.len() as u64);
-            let Some(taken) = self.depot.receipts.check(partition, last.record, slot).await else {
-                let may_be_blank = last.papers.is_none() && self.depot.receipts.may_be_blank(partition, last.record);
-                if !may_be_blank || !self.is_said_to_be_lost(committee, slot).await {
-                    return;
-                }
-                driver.learn(&Filing { record: last.record, position: Position(0), papers: None });
-                continue;
-            };
-            let current = self.client.replica().current();
-            let is_lost = |record| current.state.partition(partition).is_ok_and(|it| it.lost.contains(record));
-            let has_papers = last.papers.as_ref().map_or(is_lost(last.record), |it| it.digest() == taken.digest);
-            if !has_papers || last.position != taken.position {
-                return;
-            }
-            for filing in chain {
-                driver.learn(&Filing { papers: filing.papers.clone().filter(|_| !is_lost(filing.record)), ..*filing });
-            }
-            let is_empty = last.papers.as_ref().is_some_and(|it| it.manifest.runs.is_empty());
-            driver.withdrawing_ms = is_empty.then_some(taken.time_ms);
-        }
-    }
-
-    /// Whether t+1 members say that an upload is lost, which a blank record cannot show. On a liar's word its trips could count twice.
-    async fn is_said_to_be_lost(&self, committee: &Committee, (driver, from): Slot) -> bool {
-        let ask = async |member| {
-            let recalled =
-                self.depot.links.call(member, Recall { driver, from, seen: None }, PATIENCE.longest()).await??;
-            recalled.filings.first()?.papers.is_none().then_some(())
-        };
-        let answers = FuturesUnordered::from_iter(committee.members.iter().map(|member| ask(member.id)));
-        answers.filter_map(std::future::ready).skip(committee.t()).next().await.is_some()
     }
 }
 

@@ -4,9 +4,9 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_ledger::{PartitionId, Position, Seats};
+use ledgerline_ledger::{PartitionId, Seats};
 use ledgerline_messages::saving::{Fate, Inquire, Offer, PIECE, Refusal};
-use ledgerline_sharing::{Digest, Fp};
+use ledgerline_sharing::Fp;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout, timeout_at};
@@ -158,10 +158,13 @@ impl Delivery<'_> {
             match timeout(PAUSE.longest(), check).await {
                 Ok(Some(taken)) => return Some(Ok(taken)),
                 Ok(None) if self.is_spent_in_blank(record, fates) => {
-                    return Some(Ok(Taken { digest: Digest::default(), record, position: Position(0), time_ms: 0 }));
+                    return Some(Ok(Taken::unknown()));
                 }
                 _ => {}
             }
+        }
+        if fates.iter().filter(|&&fate| fate == Some(Fate::Archived)).count() > self.draft.committee.t() {
+            return Some(Ok(Taken::unknown()));
         }
         let commonest = refusals.iter().max_by_key(|&refusal| refusals.iter().filter(|&it| it == refusal).count());
         commonest.filter(|_| refusals.len() > self.draft.committee.t()).map(|&refusal| Err(refusal))

@@ -55,7 +55,7 @@ impl Draft {
         let manifest = Manifest {
             driver: driver.pseudonym(),
             sequence: driver.next_sequence(),
-            previous: driver.previous,
+            previous: driver.previous(),
             nonce,
             cities: format.schema().cities().len() as u32,
             names: Manifest::hash_names(format.schema().cities()),

@@ -9,11 +9,12 @@ use std::collections::{HashMap, HashSet};
 use bytes::Bytes;
 use chrono::NaiveDateTime;
 use ledgerline_committee::{PublicKey, SigningKey};
-use ledgerline_ledger::{Enrolment, Era, Exclusions, Feature, Partition, Position, State};
-use ledgerline_messages::saving::{Filing, TAG_BYTES};
+use ledgerline_ledger::{Enrolment, Exclusions, Feature, Network, Partition, Position, State};
+use ledgerline_messages::saving::TAG_BYTES;
 use ledgerline_query::{Origin, Schema, Trip};
 use ledgerline_sharing::{Digest, Prg, Seed};
 
+use super::chain::{Chain, Known};
 use super::missing::missing;
 use super::sifting::{Overlaps, Sent, Standing, sift, with_former_tags};
 use super::tag::{Tag, tag};
@@ -25,13 +26,12 @@ pub struct Driver {
     pub(super) key: SigningKey,
     pub(super) enrolment: Enrolment,
     tagging: Seed,
-    /// The era in which it has learnt what follows, and a position of that era.
-    era: Era,
+    /// The uploads that it has learnt of.
+    pub(super) chain: Chain,
+    /// Whether those are from a file, and have yet to be checked against the log.
+    pub(super) is_unchecked: bool,
+    /// A position of the chain's era.
     pub(super) seen: Position,
-    /// How many of its uploads it has learnt of.
-    uploads: u64,
-    /// The link of the last. The chain begins with its pseudonym.
-    pub(super) previous: Digest,
     /// The position that saved each of their trips.
     saved: HashMap<Tag, Position>,
     /// The tags of what it has sent while a person was there to be asked. All that is one file.
@@ -48,15 +48,13 @@ impl Driver {
     /// The driver whose key is `secret`. `enrol` gives the cooperative's word for its pseudonym.
     pub fn new(secret: &Seed, enrol: impl FnOnce(PublicKey) -> Enrolment) -> Self {
         let (key, tagging) = (SigningKey::new(secret), secret.derive(&"tags"));
-        let previous = Digest(key.public().0);
         Self {
             enrolment: enrol(key.public()),
             key,
             tagging,
-            era: Era::default(),
+            chain: Chain::default(),
+            is_unchecked: false,
             seen: Position(0),
-            uploads: 0,
-            previous,
             saved: HashMap::new(),
             above: HashSet::new(),
             copies: Vec::new(),
@@ -70,21 +68,51 @@ impl Driver {
         self.key.public()
     }
 
-    /// Forgets what it has learnt in another era, since a decree may have dropped that.
+    /// All that it has learnt, for a later process to [resume](Self::resume). Nothing in it is secret.
+    pub fn remembered(&self, network: &Network) -> Vec<u8> {
+        self.chain.encode(&self.owner(network))
+    }
+
+    /// Goes on from there, and so recalls only the uploads that have been saved since.
+    pub fn resume(&mut self, network: &Network, remembered: &[u8]) {
+        let Some(Chain { footing, uploads, checkpoint }) = Chain::decode(&self.owner(network), remembered) else {
+            return;
+        };
+        self.keep_first(0);
+        uploads.into_iter().for_each(|upload| self.learn(upload));
+        (self.chain.footing, self.chain.checkpoint, self.is_unchecked) = (footing, checkpoint, true);
+    }
+
+    fn owner(&self, network: &Network) -> Digest {
+        Digest::of("driver of a network", &(network.id(), self.pseudonym()))
+    }
+
+    /// Forgets what it has learnt on another footing, since a decree or a total loss may have dropped that.
     pub(super) fn enter(&mut self, state: &State) {
+        let footing = (state.era(), state.numbered_since(&self.pseudonym()));
         self.seen = state.position();
-        if std::mem::replace(&mut self.era, state.era()) != state.era() {
-            self.forget_all();
+        if std::mem::replace(&mut self.chain.footing, footing) != footing {
+            self.keep_first(0);
         }
     }
 
-    fn forget_all(&mut self) {
-        (self.uploads, self.previous) = (0, Digest(self.pseudonym().0));
+    /// Forgets all but so many uploads.
+    pub(super) fn keep_first(&mut self, count: u64) {
+        let uploads = std::mem::take(&mut self.chain.uploads);
         (self.saved, self.copies, self.batches, self.withdrawing_ms) = Default::default();
+        uploads.into_iter().take(count as usize).for_each(|upload| self.learn(upload));
+        if self.chain.checkpoint.uploads > count {
+            self.chain.checkpoint = Default::default();
+        }
     }
 
     pub(super) fn next_sequence(&self) -> u64 {
-        self.uploads
+        self.chain.uploads.len() as u64
+    }
+
+    /// The link of its last upload. The chain begins with its pseudonym.
+    pub(super) fn previous(&self) -> Digest {
+        self.chain.uploads.last().map_or(Digest(self.pseudonym().0), |last| last.link)
     }
 
     pub(super) fn tag(&self, schema: &Schema, trip: &Trip, origin: &Origin, index: usize) -> Tag {
@@ -126,18 +154,17 @@ impl Driver {
         self.cipher(nonce, tags.iter().chain(std::iter::repeat(&PADDING)).take(rows)).flatten().collect()
     }
 
-    /// Takes note of its next upload. One that has no papers is lost.
-    pub(super) fn learn(&mut self, filing: &Filing) {
-        if let Some(papers) = &filing.papers {
-            let tags = self.cipher(papers.manifest.nonce, papers.tags.as_chunks().0.iter());
-            for tag in tags.filter(|tag| *tag != PADDING) {
-                self.copies.extend(self.saved.insert(tag, filing.position).map(|earlier| (tag, earlier)));
+    /// Takes note of its next upload.
+    pub(super) fn learn(&mut self, upload: impl Into<Known>) {
+        let upload = upload.into();
+        if let Some((nonce, tags)) = &upload.tags {
+            for tag in self.cipher(*nonce, tags.as_chunks().0.iter()).filter(|tag| *tag != PADDING) {
+                self.copies.extend(self.saved.insert(tag, upload.position).map(|earlier| (tag, earlier)));
             }
         }
-        self.batches.insert(filing.position, filing.record);
-        self.uploads += 1;
+        self.batches.insert(upload.position, upload.record);
         self.withdrawing_ms = None;
-        self.previous = filing.link();
+        self.chain.uploads.push(upload);
     }
 
     /// Forgets the trips that are withdrawn or lost, so that it can send them again. A partition that has lost everything
@@ -146,12 +173,13 @@ impl Driver {
         let pseudonym = self.pseudonym();
         self.retain(|at, batch| !exclusions.is_withdrawn(&pseudonym, at) && !partition.lost.contains(batch));
         if self.batches.values().any(|&batch| batch < partition.forgotten.count()) {
-            self.forget_all();
+            self.keep_first(0);
         }
     }
 
     /// A trip stays for as long as any copy of it is kept.
     fn retain(&mut self, is_kept: impl Fn(Position, u64) -> bool) {
+        self.chain.uploads.iter_mut().filter(|it| !is_kept(it.position, it.record)).for_each(|it| it.tags = None);
         self.saved.retain(|_, at| is_kept(*at, self.batches[at]));
         self.copies.retain(|(_, at)| is_kept(*at, self.batches[at]));
         for &(tag, at) in &self.copies {
@@ -184,7 +212,7 @@ impl Driver {
 #[cfg(test)]
 mod tests {
     use ledgerline_committee::Signature;
-    use ledgerline_messages::saving::{Manifest, Papers};
+    use ledgerline_messages::saving::{Filing, Manifest, Papers};
 
     use super::*;
 
@@ -196,7 +224,7 @@ mod tests {
             let manifest = Manifest {
                 driver: driver.pseudonym(),
                 sequence: record,
-                previous: driver.previous,
+                previous: driver.previous(),
                 nonce: [record as u8; 16],
                 cities: 1,
                 names: Digest::default(),

@@ -1,5 +1,7 @@
 //! Saving trips: a driver's side of it. See `docs/design/saving.md`.
 
+mod archived;
+mod chain;
 mod courier;
 mod delivery;
 mod draft;
@@ -7,6 +9,7 @@ mod driver;
 mod enrolled;
 mod links;
 mod missing;
+mod recalling;
 mod receipts;
 mod securing;
 mod sifting;

@@ -6,11 +6,12 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 
 use ledgerline_committee::PublicKey;
-use ledgerline_ledger::{Era, Event, History, PartitionId, Position, Record, Upload};
+use ledgerline_ledger::{Era, Event, History, PartitionId, Position, Record, Snapshot, Upload};
 use ledgerline_sharing::Digest;
 use tokio::sync::broadcast::error::RecvError;
 use tokio::sync::{OnceCell, broadcast, watch};
 
+use super::courier::unless;
 use crate::{Client, Step, lock};
 
 /// How many fetched records are kept. Drivers who are loaded together were mostly saved together.
@@ -33,6 +34,16 @@ pub(super) struct Taken {
 impl Taken {
     fn new(upload: &Upload, index: u64, record: &Record) -> Self {
         Self { digest: upload.digest, record: index, position: record.position, time_ms: record.time_ms }
+    }
+
+    /// Some upload whose record is blank or retired. Only a recall tells more.
+    pub fn unknown() -> Self {
+        Self { digest: Digest::default(), record: 0, position: Position(0), time_ms: 0 }
+    }
+
+    /// What the driver's next manifest says of it.
+    pub fn link(&self) -> Digest {
+        ledgerline_ledger::archive::link(self.record, self.position, Some(self.digest))
     }
 }
 
@@ -79,14 +90,15 @@ impl Receipts {
 
     /// Checks a member's word that a record gave a slot away. If the history has no such record, this waits for ever.
     pub async fn check(&self, partition: PartitionId, index: u64, slot: Slot) -> Option<Taken> {
-        let forgotten = self.client.replica().current().state.partition(partition).ok()?.forgotten.count();
-        (index >= forgotten).then_some(())?;
+        let is_unkept = |now: &Arc<Snapshot>| {
+            (!now.state.partition(partition).is_ok_and(|it| index >= it.unkept().count())).then_some(())
+        };
         let cell = self.cell((self.client.replica().current().state.era(), partition, index));
         let fetch = || {
             self.fetches.fetch_add(1, Relaxed);
             self.client.record(History::Partition(partition), index)
         };
-        let record = cell.get_or_init(fetch).await;
+        let record = unless(self.client.replica().until(is_unkept), cell.get_or_init(fetch)).await?;
         let upload = uploads(record).iter().find(|upload| (upload.driver, upload.sequence) == slot)?;
         Some(Taken::new(upload, index, record))
     }

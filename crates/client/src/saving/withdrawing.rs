@@ -8,11 +8,13 @@ use std::sync::Arc;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use ledgerline_committee::{Committee, PublicKey};
+use ledgerline_ledger::archive::{Account, ArchivedWithdrawal};
 use ledgerline_ledger::{Entry, Exclusion, History, Partition, Position, Rejection, Signed, Snapshot, Withdrawal};
 use ledgerline_messages::saving::{Recall, Refusal};
 use ledgerline_messages::wire::Secured;
 use tokio::time::sleep;
 
+use super::archived::Archived;
 use super::courier::{PATIENCE, PAUSE, unless};
 use super::{ContributeError, Courier, Driver};
 
@@ -113,17 +115,9 @@ impl Withdrawing<'_> {
         driver: &Driver,
         (from, through): (Position, Position),
     ) -> Result<(), Rejection> {
-        let batch = driver.batch_at(from);
-        let (follower, replica, history) =
-            (self.courier.client.follower(), self.courier.client.replica(), History::Partition(partition.id));
-        let against = || replica.until(|current| current.state.history(history).ok().cloned());
-        let receipt = follower.proofs(history, batch, 1, against).await.swap_remove(0);
-        // The client has caught up, and its own clock may be wrong.
-        let made_ms = replica.current().tip.moment.unix_ms();
-        let withdrawal = Withdrawal { enrolment: driver.enrolment, batch, receipt, through, made_ms };
-        let pseudonym = driver.pseudonym();
-        let entry =
-            Entry::Exclusion(Exclusion::ByDriver(Signed::new(self.courier.client.network(), &driver.key, withdrawal)));
+        let (follower, replica) = (self.courier.client.follower(), self.courier.client.replica());
+        let (entry, pseudonym) =
+            (Entry::Exclusion(self.sign(partition, driver, (from, through)).await?), driver.pseudonym());
         let post = |again| {
             follower.post(&entry, again);
             // A full batch's record is more than nodes take from a stranger, and only these have seen an enrolment.
@@ -143,6 +137,32 @@ impl Withdrawing<'_> {
             Err(rejection) => return Err(rejection),
         }
         Ok(())
+    }
+
+    /// A withdrawal proves its first upload: by its batch's record, or by the driver's account once that is retired.
+    async fn sign(
+        &self,
+        partition: &Partition,
+        driver: &Driver,
+        (from, through): (Position, Position),
+    ) -> Result<Exclusion, Rejection> {
+        let (client, batch, enrolment) = (&self.courier.client, driver.batch_at(from), driver.enrolment);
+        let (replica, history) = (client.replica(), History::Partition(partition.id));
+        let archived = Archived { courier: self.courier, partition: partition.id, committee: &partition.committee };
+        // The client has caught up, and its own clock may be wrong.
+        let made_ms = || replica.current().tip.moment.unix_ms();
+        let against = || replica.until(|current| current.state.history(history).ok().cloned());
+        let is_retired = replica.until(|_| archived.has_retired(batch).then_some(()));
+        if let Some(mut receipts) = unless(is_retired, client.follower().proofs(history, batch, 1, against)).await {
+            let withdrawal =
+                Withdrawal { enrolment, batch, receipt: receipts.swap_remove(0), through, made_ms: made_ms() };
+            return Ok(Exclusion::ByDriver(Signed::new(client.network(), &driver.key, withdrawal)));
+        }
+        let (Account { keys, .. }, account) = archived.account(driver.pseudonym()).await.ok_or(Rejection::Outdated)?;
+        // Any earlier uploads under that key are lost.
+        let first = keys.iter().find(|key| key.positions.contains(&from)).map_or(from, |key| *key.positions.start());
+        let withdrawal = ArchivedWithdrawal { enrolment, account, first, through, made_ms: made_ms() };
+        Ok(Exclusion::OfArchived(Signed::new(client.network(), &driver.key, withdrawal)))
     }
 
     /// A count of a driver's uploads that lies between two honest members' counts, each made after reading as far as

@@ -31,8 +31,13 @@ pub struct Tagged {
 impl Tagged {
     /// What the driver's next manifest says of it.
     pub fn link(&self) -> Digest {
-        Digest::of("saved upload", &(self.record, self.position, Some(self.upload.digest)))
+        link(self.record, self.position, Some(self.upload.digest))
     }
+}
+
+/// The link of an upload, given its place in the log and its digest, unless its papers are lost.
+pub fn link(record: u64, position: Position, digest: Option<Digest>) -> Digest {
+    Digest::of("saved upload", &(record, position, digest))
 }
 
 /// The uploads that one of a driver's keys covers.

@@ -17,7 +17,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 pub use self::catalogue::{Catalogued, Name, Scope, sample_hash};
-pub use self::directory::{Account, DirectoryRoot, KeyRange, Page, Proof, Tagged};
+pub use self::directory::{Account, DirectoryRoot, KeyRange, Page, Proof, Tagged, link};
 pub use self::drafting::Draft;
 pub use self::restoring::Reading;
 pub(crate) use self::restoring::{Allowance, Restoring};

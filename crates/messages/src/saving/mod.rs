@@ -5,7 +5,8 @@ mod papers;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use ledgerline_committee::{PublicKey, Upload};
-use ledgerline_ledger::{Enrolment, PartitionId, Position, Ranges};
+use ledgerline_ledger::archive::{Tagged, link};
+use ledgerline_ledger::{Enrolment, PartitionId, Position, Ranges, Signed, Statement};
 use ledgerline_sharing::Digest;
 
 pub use self::papers::{DRIVERS_ROWS, DRIVERS_UPLOADS, MAX_ROWS, Manifest, PIECE, Papers, TAG_BYTES};
@@ -122,6 +123,32 @@ pub struct Recalled {
     pub filings: Vec<Filing>,
 }
 
+/// Asks a member to read a driver's uploads from the archive's objects. That is dear, so only the driver may ask.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct RecallArchived(pub Signed<Recalling>);
+
+/// What the driver signs for that.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Recalling {
+    /// Only uploads that were saved after this are wanted.
+    pub after: Position,
+    /// The log's date. It is good for an hour.
+    pub made_ms: u64,
+}
+
+impl Statement for Recalling {
+    const DOMAIN: &'static str = "recall of archived uploads";
+}
+
+/// The answer, for as many objects as the member has had time for.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Recollection {
+    /// The last position that those have.
+    pub through: Position,
+    /// The driver's uploads in them, in order.
+    pub uploads: Vec<Tagged>,
+}
+
 /// A saved upload.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Filing {
@@ -137,7 +164,7 @@ impl Filing {
     /// What the driver's next manifest says of it. So a driver's uploads are a hash chain, and the log's word for the last
     /// is its word for all.
     pub fn link(&self) -> Digest {
-        Digest::of("saved upload", &(self.record, self.position, self.papers.as_ref().map(Papers::digest)))
+        link(self.record, self.position, self.papers.as_ref().map(Papers::digest))
     }
 
     /// Whether the next upload's manifest bears this out.

@@ -1,0 +1,100 @@
+// A device keeps a driver's tags, and a new one recalls them from the archive. Neither is believed beyond what members testify.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import type { Pool } from "../src/pool/pool.ts";
+import { sleep } from "../src/pool/trouble.ts";
+import { Courier, bearsOut, hasLapsed } from "../src/saving/courier.ts";
+import type { Remembered, Shelf } from "../src/saving/driver.ts";
+import { withdraw } from "../src/saving/withdraw.ts";
+import type { Bytes } from "../src/sharing/borsh.ts";
+import { enrolled, impatient, patient } from "./support/driver.ts";
+
+/** A device's own, with what it had to begin with. */
+function shelf(kept?: Remembered): Shelf & { kept?: Remembered } {
+  return {
+    kept,
+    async read() {
+      return structuredClone(this.kept);
+    },
+    async write(remembered) {
+      this.kept = structuredClone(remembered);
+    },
+  };
+}
+
+/** Shows each reply to a call whose path has some ending, and may change it. */
+function tapped(pool: Pool, ending: string, tap: (reply: Bytes) => Bytes | void): Pool {
+  const call = pool.gateways.call.bind(pool.gateways);
+  pool.gateways.call = (path, body, check) =>
+    call(path, body, (reply) => check((path.endsWith(ending) && tap(reply)) || reply));
+  return pool;
+}
+
+test("a returning driver fetches only the last upload again, and a stale or false shelf counts no trip twice", async (context) => {
+  const { newPool, newDriver, send, count } = await enrolled(context);
+  const phone = shelf();
+  await send(newPool(), 200, patient, false, phone);
+  const stale = structuredClone(phone.kept);
+  await send(newPool(), 202, patient, false, phone);
+
+  const fetched = async (kept?: Shelf) => {
+    let bytes = 0;
+    const [pool, driver] = [tapped(newPool(), "testimony", (reply) => void (bytes += reply.length)), newDriver(kept)];
+    await new Courier(pool, driver, patient).recall();
+    assert.equal(driver.saved.size, 202);
+    return bytes;
+  };
+  const tags = 200 * 32;
+  assert.ok((await fetched(phone)) < tags / 2 && (await fetched()) > tags);
+
+  assert.equal((await send(newPool(), 204, patient, false, shelf(stale))).new_trips, 2);
+  const [first] = stale!.uploads;
+  const foreign = shelf({ ...stale!, uploads: [{ ...first, tags: "", link: "00".repeat(32) }] });
+  assert.equal((await send(newPool(), 204, patient, false, foreign)).new_trips, 0);
+  await withdraw(newPool(), patient, newDriver());
+  assert.equal((await send(newPool(), 100, patient, false, phone)).new_trips, 100);
+  assert.equal(await count(), 100);
+});
+
+test("archived trips are known to old phones and new, keep their receipts, and can be taken back", async (context) => {
+  const options = "--indexed-rows 16 --archive-after 1s --epoch 16s --grace 4s";
+  const { newPool, newDriver, send, count, run } = await enrolled(context, options);
+  const [phone, old] = [shelf(), shelf()];
+  const receipt = await send(newPool(), 70, patient, false, old);
+  await send(newPool(), 140, patient, false, phone);
+  await send(newPool(), 160, patient, false, phone);
+  while ((await run("status"))[0].partitions[0].archived_rows < 140) await sleep(500);
+
+  // Every member's answer has its last byte changed.
+  const spoil = (reply: Bytes) => reply.map((byte, at) => (at === reply.length - 1 ? byte ^ 1 : byte));
+  let offers = 0;
+  const lying = tapped(tapped(newPool(), "/recall", spoil), "/offer", () => void offers++);
+  await assert.rejects(send(lying, 162, impatient(3)), /it waits/);
+  assert.equal(offers, 0);
+
+  const recalled = async (kept?: Shelf) => {
+    let calls = 0;
+    const driver = newDriver(kept);
+    await new Courier(
+      tapped(newPool(), "/recall", () => void calls++),
+      driver,
+      patient,
+    ).recall();
+    assert.deepEqual([driver.saved.size, bearsOut(driver, receipt)], [160, true]);
+    return calls > 0;
+  };
+  assert.deepEqual(
+    [await recalled(), await recalled(old), await recalled(old), await recalled(phone)],
+    [true, true, false, false],
+  );
+  assert.equal((await send(newPool(), 162)).new_trips, 2);
+  assert.equal(await count(), 162);
+
+  await withdraw(newPool(), patient, newDriver());
+  const driver = newDriver(phone);
+  await new Courier(newPool(), driver, patient).recall();
+  assert.deepEqual([driver.saved.size, hasLapsed(driver, receipt)], [0, true]);
+  assert.equal((await send(newPool(), 5)).new_trips, 5);
+  assert.equal(await count(), 5);
+});
