@@ -115,6 +115,8 @@ One file for each decision: the problem, the options that were tried, their numb
 - [Testing privacy](testing-privacy.md)
 - [The archive's cipher](archive-cipher.md)
 - [The archive's fragments](archive-fragments.md)
+- [Fragments on nodes](fragments-on-nodes.md)
+- [Returning drivers](returning-drivers.md)
 - [The council](council.md)
 - [The field's words, in place of our own](words.md)
 - [The first runs on separate machines](separate-machines.md)

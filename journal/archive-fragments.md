@@ -71,10 +71,10 @@ The simulation does not have two members make one repair at once, and a repair i
 - **The threshold goes by effective owners,** (Σ slots)² / Σ slots², and not by the roster's size. Seven groups could swell a roster of 40 to 800, and so move it from 925 to 704 while honest nodes still left with 23 slots each.
   Now they move it to 878. For 800 honest nodes it is 707.
 - **An object that is out of reach is not due,** or it would be the scarcest for ever.
-- **Too few groups for the cap.** The lowest cap that fills the slots gives each group alike, and a lone node beside one large group would own half the archive. So the cap falls back to the group's part of a committee's seats.
-  A test of every committee up to 31 then found one, of 22 groups, whose eleven poorest members had 253 fragments. The cap now allows for that too.
+- **Too few groups for the cap.** The lowest cap that fills the slots gives each group alike, and a lone node beside one large group would own half the archive. So the cap fell back to the group's part of a committee's seats.
+  A test of every committee up to 31 then found one, of 22 groups, whose eleven poorest members had 253 fragments. [A review](review-of-the-archive.md#1-liars-can-lift-the-cap-on-their-own-slots) then found that liars could bring the fallback about, and the cap now always goes by seats.
 - **A node states its room,** in slots, in place of only standing aside. The only node of a small group may otherwise be dealt 36, which is 500 GB in year 10.
 - **A census names objects by eight bytes.** Whole names would cost each member 0.8 Mbit/s in year 10, and these cost 0.2. Numbers would cost nothing, but a dropped draft and its successor would share one.
-- **Shards carry no proofs.** A path for each 512 bytes would add over half to every read. So one wrong shard costs the reader the whole object, once, and then shows every liar among those asked.
+- **Shards carry no proofs.** A path for each 512 bytes would add over half to every read. So after a wrong shard the reader [asks again with proofs](review-of-the-archive.md#7-each-liar-can-make-one-small-read-cost-the-whole-object), which shows every liar among those asked.
   The owner does not check a shard either, which would mean reading 69 kB for 512 bytes.
 - **The directory is in pages of about 16 drivers,** by their sample hash. A leaf for each driver would need two neighbours to prove an absence, and 64 bytes of memory a driver where this takes five. A proof is about 2.5 kB.
