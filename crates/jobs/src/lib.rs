@@ -153,7 +153,7 @@ impl Jobs {
 
     /// Keeps each of the node's committees in stock.
     pub async fn stock(self: Arc<Self>) -> Result<(), NodeError> {
-        self.seating.each(|seat| self.stocks.keep(self.tasks.clone(), seat)).await
+        self.seating.each_held(|seat| self.stocks.keep(self.tasks.clone(), seat)).await
     }
 
     /// What the node has in stock for a partition's sitting committee.

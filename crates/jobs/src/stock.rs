@@ -1,7 +1,7 @@
 //! Preprocessing: masks that are made ahead of time, so that a job need not make them while the researcher waits. Products need none.
 //!
-//! The [home's](super::shelf) are few, and are made whatever else is running. The [chunks'](super::disk_mask_pool) are made while no handoff
-//! is, and no job that may soon end.
+//! The [home's](super::shelf) are few, and are made whatever else is running. The [chunks'](super::disk_mask_pool) are made by the latest
+//! committee, while no job runs that may soon end.
 //! All are lost at a restart or a handoff, so they can be neither replayed from an old disk nor found on one. Without them a job
 //! is slower, and no less exact.
 
@@ -14,7 +14,7 @@ use futures::FutureExt;
 use futures::future::join_all;
 use ledgerline_committee::{Committee, Task, gadget};
 use ledgerline_engine::masks_a_round;
-use ledgerline_ledger::Snapshot;
+use ledgerline_ledger::{Partition, Snapshot};
 use ledgerline_messages::wire::Stocked;
 use ledgerline_seat::Seat;
 use ledgerline_sharing::Digest;
@@ -94,14 +94,24 @@ async fn at_each<T: Copy + PartialEq, Work: Future>(
 
 /// A name for the next refill that all members share, if the seat's committee should keep stock.
 ///
-/// Stock does not survive a handoff and is costly beside a small one. So a new committee first sees its handoff through, and
-/// then makes stock again only if anybody has ever asked for a job.
+/// Stock does not survive a handoff, and is made again only if anybody has ever asked for a job. It is costly beside a small handoff,
+/// so that is seen through first. After a large one, jobs would go without for minutes. So its incoming committee makes them once it has
+/// half the batches. By then the worst of a rescue is over too.
 fn occasion(current: &Snapshot, seat: &Seat) -> Option<u64> {
     let (state, partition) = (&current.state, current.state.partition(seat.tenure.partition).ok()?);
     let is_wanted = state.extent().rows > 0 && (seat.tenure.number == 0 || state.jobs().has_versions());
+    let custody = partition.custody(seat.tenure.number).filter(|it| partition.receives(it.tenure))?;
+    let is_due = match bays(partition) {
+        0 => custody.tenure == partition.tenure && partition.outgoing().next().is_none(),
+        _ => partition.is_past_halfway(custody),
+    };
     // The two halves of a split have one committee, and would both make the same mask batches.
-    let is_settled = partition.outgoing().next().is_none() && seat.forebear.is_none();
-    (is_wanted && is_settled).then(|| state.public().count())
+    (is_wanted && is_due && seat.forebear.is_none()).then(|| state.public().count())
+}
+
+/// How many the median driver takes.
+fn bays(partition: &Partition) -> usize {
+    (partition.indexed().logbooks as usize * MASKS_A_LOGBOOK / MASKS_A_BAY).min(MOST_BAYS)
 }
 
 /// A time with no jobs but long ones, by a name that all members share, and how many bays the median driver takes.
@@ -114,9 +124,9 @@ struct Spell {
 /// The present spell. A partition that is too small for one bay has none.
 fn idle_spell(current: &Snapshot, seat: &Seat) -> Option<Spell> {
     let (name, partition) = (occasion(current, seat)?, current.state.partition(seat.tenure.partition).ok()?);
-    let bays = (partition.extent.logbooks as usize * MASKS_A_LOGBOOK / MASKS_A_BAY).min(MOST_BAYS);
+    let (bays, is_last) = (bays(partition), partition.incoming().is_none_or(|it| it.tenure == seat.tenure.number));
     let is_long = |began_ms: u64| began_ms.saturating_add(LONG_JOB_MS) <= current.tip.moment.time_ms;
-    let is_idle = partition.incoming().is_none() && current.state.jobs().under_way().all(|job| is_long(job.0.began_ms));
+    let is_idle = is_last && current.state.jobs().under_way().all(|job| is_long(job.0.began_ms));
     (is_idle && bays > 0).then_some(Spell { name, bays })
 }
 

@@ -127,7 +127,7 @@ impl Partition {
     }
 
     /// Whether a committee has had over half of the batches.
-    pub(crate) fn is_past_halfway(&self, custody: &Custody) -> bool {
+    pub fn is_past_halfway(&self, custody: &Custody) -> bool {
         2 * self.retired.weigh(custody.unshared()) < self.retired.weigh(&(0..self.extent.batches).into())
     }
 
