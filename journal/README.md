@@ -123,6 +123,7 @@ One file for each decision: the problem, the options that were tried, their numb
 - [The general path](general-path.md)
 - [The home's steps](the-homes-steps.md)
 - [The hops of a round, and the size of a chunk](a-rounds-hops.md)
+- [Starting from the last answer](starting-from-the-last-answer.md)
 - [The last attacks on the second release](last-attacks.md)
 - [The layout of a trip](layout.md)
 - [The log's files under faults that strike every node](log-files.md)

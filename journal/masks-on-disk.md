@@ -29,4 +29,8 @@ One run of `bench home`, with 7 members on three busy cores and 100,000 trips. T
 
 - The benchmark took one idle second for the end of a refill. Committees pause for two before they begin, so it would have charged the refill to the next job. It now waits for four.
 - A lot is used only if every member who answers holds it. So one restart, one full disk or one liar makes the stock useless, which costs only time.
-- An incoming committee fills its rack only after it is seated, and a job that runs for hours keeps any rack from being filled.
+
+## Making them before Seat
+
+A new committee used to begin after its predecessor's Release, and took one or two minutes. With 32 partitions and 19 handoffs a day each, some partition is refilling for a third of the time (calculated), and a job waits for the slowest.
+So a committee now begins once it has half the batches. The bytes are the same, but for draws that are superseded, and they go in the background class. Beginning at the draw would put them beside a storm's rescues.
