@@ -91,6 +91,8 @@ enum BenchPart {
     Apart(jobs::apart::Part),
     /// Receipts, jobs and recovery when one node in eight vanishes, beside the calm before
     Storm(jobs::storm::Options),
+    /// Whether handoffs, memory, receipts and jobs cost more as an archive grows, amid churn, storms and withdrawals
+    Life(jobs::life::Options),
     /// The time, traffic, CPU and memory of handing one partition over
     Handoff(jobs::handoff::Options),
     /// A receipt, jobs, a repair and a handoff, with each member behind a home link of its own. It needs root
@@ -160,6 +162,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Bench { part: Some(BenchPart::Cipher(options)), json, .. } => print(&options.measure()?, json)?,
         Command::Bench { part: Some(BenchPart::Fragments(options)), json, .. } => print(&options.measure()?, json)?,
         Command::Bench { part: Some(BenchPart::Storm(options)), json, .. } => print(&options.measure()?, json)?,
+        Command::Bench { part: Some(BenchPart::Life(options)), json, .. } => print(&options.measure()?, json)?,
         Command::Bench { part: Some(BenchPart::Handoff(options)), json, .. } => print(&options.measure()?, json)?,
         #[cfg(target_os = "linux")]
         Command::Bench { part: Some(BenchPart::Home(options)), json, .. } => print(&options.measure()?, json)?,

@@ -9,6 +9,7 @@ mod fits;
 pub mod handoff;
 #[cfg(target_os = "linux")]
 pub mod home;
+pub mod life;
 mod network;
 mod pool;
 mod questions;

@@ -59,8 +59,18 @@ pub(super) struct Network {
 
 impl Network {
     pub fn up(program: Option<PathBuf>, nodes: usize, committee: usize, schema: &Schema) -> anyhow::Result<Self> {
+        Self::up_with(program, "", [nodes, committee], schema)
+    }
+
+    /// The same, with further options of `local up`.
+    pub fn up_with(
+        program: Option<PathBuf>,
+        terms: &str,
+        [nodes, committee]: [usize; 2],
+        schema: &Schema,
+    ) -> anyhow::Result<Self> {
         let network = Self::empty(program)?;
-        network.found("local up", nodes, committee, schema)?;
+        network.found(format!("local up {terms}").trim(), nodes, committee, schema)?;
         network.find_nodes()?;
         Ok(network)
     }
@@ -147,6 +157,16 @@ impl Network {
         // A node in the reserve has none.
         doomed.iter().for_each(|folder| _ = fs::remove_dir_all(folder.data().join("seats")));
         Ok(doomed.iter().map(|folder| folder.id()).collect::<Result<_, _>>()?)
+    }
+
+    /// Each node's id, by its index.
+    pub fn ids(&self) -> anyhow::Result<Vec<PublicKey>> {
+        Ok(self.folders()?.iter().map(Folder::id).collect::<Result<_, _>>()?)
+    }
+
+    /// The indices of the nodes that run.
+    pub fn living(&self) -> anyhow::Result<Vec<usize>> {
+        Ok(self.find_nodes()?.iter().enumerate().filter(|(_, node)| node["running"] == true).map(|it| it.0).collect())
     }
 
     /// Watches the nodes that have been started on hosts of their own.

@@ -39,14 +39,7 @@ pub(super) struct Withdrawal {
 impl Pool {
     /// Loads new drivers into the network.
     pub fn contribute(&mut self, network: &Network, drivers: Vec<Driver>) -> anyhow::Result<Usage> {
-        let file = network.file(format!("{}.csv", drivers.first().map_or("nobody", |driver| &driver.id)));
-        let mut writer = Writer::create(&file)?;
-        for driver in &drivers {
-            driver.trips.iter().try_for_each(|trip| writer.write(&driver.id, trip))?;
-        }
-        writer.finish()?;
-        let (receipts, usage) = network.watch(|| network.run(["load".as_ref(), file.as_os_str()]))?;
-        let receipts = receipts?;
+        let (receipts, usage) = load(network, &drivers)?;
         let positions: HashMap<_, _> =
             receipts.iter().map(|line| (line["driver_id"].as_str(), line["position"].as_u64())).collect();
         for driver in drivers {
@@ -54,6 +47,13 @@ impl Pool {
             self.add(position.with_context(|| format!("{} got no receipt", driver.id))?, driver);
         }
         Ok(usage)
+    }
+
+    /// Loads a driver's trips again, which must change no answer.
+    pub fn resend(&self, network: &Network, driver: &str) -> anyhow::Result<()> {
+        let trips =
+            self.uploads.iter().filter(|upload| upload.driver == driver).flat_map(|upload| upload.trips.clone());
+        load(network, &[Driver { id: driver.into(), trips: trips.collect() }]).map(drop)
     }
 
     /// Takes in one driver's trips.
@@ -99,4 +99,16 @@ impl Pool {
         };
         Ok(self.uploads.iter().filter(counts).map(|upload| &upload.trips[..]).collect())
     }
+}
+
+/// Returns the lines that `load` prints.
+fn load(network: &Network, drivers: &[Driver]) -> anyhow::Result<(Vec<Value>, Usage)> {
+    let file = network.file(format!("{}.csv", drivers.first().map_or("nobody", |driver| &driver.id)));
+    let mut writer = Writer::create(&file)?;
+    for driver in drivers {
+        driver.trips.iter().try_for_each(|trip| writer.write(&driver.id, trip))?;
+    }
+    writer.finish()?;
+    let (lines, usage) = network.watch(|| network.run(["load".as_ref(), file.as_os_str()]))?;
+    Ok((lines?, usage))
 }

@@ -1,0 +1,220 @@
+//! `ledgerline-lab bench life`: real nodes through a long life with an archive, to see whether anything grows with its age.
+//!
+//! In each *step* drivers fill about one object of each partition, one withdraws, one sends its trips again, a member of each
+//! committee leaves for a new node, and questions are asked. Now and then one node in eight vanishes.
+
+mod findings;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, ensure};
+use ledgerline_cli::Loader;
+use ledgerline_ledger::{Partition, Snapshot};
+use ledgerline_query::Schema;
+use ledgerline_sharing::{Prg, Seed};
+use ledgerline_trips::{cities, default_platforms, synthesize};
+use serde::Serialize;
+use tokio::runtime::Runtime;
+
+pub use self::findings::Findings;
+use self::findings::Step;
+use super::answer;
+use super::network::{Loss, Network};
+use super::pool::Pool;
+use super::questions::Kind;
+
+/// How long the network may go without retiring a row, or take to mend itself.
+const PATIENCE: Duration = Duration::from_mins(15);
+/// A node that computes for less than this part of a second is idle.
+const IDLE: f64 = 0.05;
+const SECOND: Duration = Duration::from_secs(1);
+
+/// How to run the benchmark.
+#[derive(clap::Args, Clone, Serialize)]
+pub struct Options {
+    /// How many nodes there are at any time
+    #[arg(long, default_value_t = 30)]
+    nodes: usize,
+    /// The committee size
+    #[arg(long, default_value_t = 7)]
+    committee: usize,
+    /// How many cities
+    #[arg(long, default_value_t = 16)]
+    cities: usize,
+    /// A partition's bound. A row group has a 64th of it, and an object an eighth
+    #[arg(long, default_value_t = 32_768)]
+    partition_rows: u64,
+    /// Go on until each partition has so many objects
+    #[arg(long, default_value_t = 100)]
+    objects: u64,
+    /// How many steps there are from one storm to the next
+    #[arg(long, default_value_t = 10)]
+    storm_every: usize,
+    /// An epoch's seconds. Fragments are repaired the sooner for a short one
+    #[arg(long, default_value_t = 600)]
+    epoch: u64,
+    /// The jobs that are asked once, at the end, and read all history
+    #[arg(long, value_enum, value_delimiter = ',', default_value = "driver-median,windowed-median")]
+    last: Vec<Kind>,
+    /// Decides the trips, and who leaves [default: a new one]
+    #[arg(long)]
+    seed: Option<u32>,
+}
+
+impl Options {
+    /// Founds a network, takes it through its life, and deletes it. Any wrong answer is an error.
+    pub fn measure(&self) -> anyhow::Result<Findings> {
+        let (schema, runtime) = (Schema::new(cities(self.cities), default_platforms())?, Runtime::new()?);
+        let seed = self.seed.unwrap_or_else(|| u32::from_le_bytes(Prg::new(&Seed::fresh()).bytes()));
+        eprintln!("Starting {} nodes, with seed {seed}...", self.nodes);
+        let terms =
+            format!("--partition-rows {} --archive-after 1s --epoch {}s --grace 4s", self.partition_rows, self.epoch);
+        let network = Network::up_with(None, &terms, [self.nodes, self.committee], &schema)?;
+        let mut life = Life {
+            options: self,
+            runtime: &runtime,
+            loader: network.loader(&runtime)?,
+            network,
+            schema,
+            pool: Pool::default(),
+            seed: u64::from(seed) << 32,
+            coins: Prg::new(&Seed([0; 32]).derive(&seed)),
+        };
+        let (mut steps, mut headway) = (Vec::<Step>::new(), Instant::now());
+        while steps.last().is_none_or(|step| step.objects < self.objects) {
+            if (steps.len() + 1).is_multiple_of(self.storm_every) {
+                life.storm()?;
+            }
+            let step = life.step()?;
+            eprintln!("{}", serde_json::json!(step));
+            if steps.last().is_none_or(|last| step.archived_rows > last.archived_rows) {
+                headway = Instant::now();
+            }
+            ensure!(headway.elapsed() < PATIENCE, "no rows are being retired");
+            steps.push(step);
+        }
+        let last = self.last.iter().map(|&kind| Ok((kind, life.ask(kind)?))).collect::<anyhow::Result<_>>()?;
+        Ok(Findings { options: Self { seed: Some(seed), ..self.clone() }, steps, last })
+    }
+}
+
+struct Life<'a> {
+    options: &'a Options,
+    runtime: &'a Runtime,
+    /// It is there for its copy of the log.
+    loader: Loader,
+    network: Network,
+    schema: Schema,
+    pool: Pool,
+    /// Of the last drivers.
+    seed: u64,
+    coins: Prg,
+}
+
+impl Life<'_> {
+    fn step(&mut self) -> anyhow::Result<Step> {
+        let (current, an_object) = (self.current(), self.options.partition_rows / 8);
+        // A full partition would refuse them.
+        if current.state.partitions().all(|it| it.indexed().rows + 3 * an_object / 2 < self.options.partition_rows) {
+            self.contribute(3 * an_object / 4 * current.state.partitions().len() as u64, usize::MAX)?;
+        }
+        let leaving = self.some_driver();
+        self.pool.absorb(Pool::withdraw(&self.network, &leaving)?);
+        let returning = self.some_driver();
+        self.pool.resend(&self.network, &returning)?;
+
+        self.until_idle()?;
+        self.network.forget_peaks()?;
+        let (handoff_bytes, memory_bytes) = (self.replace_members()?, self.network.most_memory()?);
+        self.until_idle()?;
+        let current = self.current();
+        let objects = |it: &Partition| it.archive().table().map_or(0, |table| table.directory.catalogue.count());
+        Ok(Step {
+            objects: current.state.partitions().map(objects).min().unwrap_or(0),
+            archived_rows: current.state.partitions().map(Partition::archived_rows).sum(),
+            handoff_bytes,
+            memory_bytes,
+            receipt_seconds: self.contribute(12, 1)?,
+            median_seconds: self.ask(Kind::Median)?,
+            regression_seconds: self.ask(Kind::Regression)?,
+        })
+    }
+
+    /// Loads so many trips, of so many new drivers at most. Returns the seconds that it took.
+    fn contribute(&mut self, rows: u64, drivers: usize) -> anyhow::Result<f64> {
+        self.seed += 1;
+        let drivers = synthesize(&self.schema, rows, self.seed).take(drivers).collect();
+        Ok(self.pool.contribute(&self.network, drivers)?.seconds)
+    }
+
+    /// Any of those who have not withdrawn, so in the end nearly always one whose trips are archived.
+    fn some_driver(&mut self) -> String {
+        let remaining = Vec::from_iter(self.pool.remaining());
+        remaining[self.coins.below(remaining.len() as u64) as usize].into()
+    }
+
+    fn ask(&mut self, kind: Kind) -> anyhow::Result<f64> {
+        let mut asked = kind.ask(&self.schema, &mut self.coins);
+        asked.arguments.push("--timeout=24h".into());
+        let (done, usage) = answer(&self.network, &asked.arguments)?;
+        asked.check_against(&self.pool, &done).and(Ok(usage.seconds))
+    }
+
+    /// Has a member of each committee leave for good. Returns the bytes of one partition's handoff.
+    fn replace_members(&mut self) -> anyhow::Result<u64> {
+        let (current, ids) = (self.current(), self.network.ids()?);
+        let mut leaver = |partition: &Partition| {
+            let member = &partition.committee.members[self.coins.below(partition.committee.n() as u64) as usize];
+            ids.iter().position(|&id| id == member.id).context("a member is no node of this network")
+        };
+        let leavers =
+            Vec::from_iter(current.state.partitions().map(&mut leaver).collect::<anyhow::Result<BTreeSet<_>>>()?);
+        self.network.local("add", [leavers.len()])?;
+        let leave = |options: &[&str]| {
+            let options = options.iter().map(ToString::to_string).chain([format!("--timeout={}s", PATIENCE.as_secs())]);
+            self.network.local("leave", leavers.iter().map(usize::to_string).chain(options))
+        };
+        let (left, usage) = self.network.watch(|| leave(&["--shares-only"]))?;
+        left.and_then(|()| leave(&[]))?;
+        self.network.destroy(&leavers, Loss::Killed)?;
+        Ok(usage.bytes / current.state.partitions().len() as u64)
+    }
+
+    /// One node in eight vanishes with its disk, and as many join.
+    fn storm(&mut self) -> anyhow::Result<()> {
+        let mut living = self.network.living()?;
+        let draw = |_| living.swap_remove(self.coins.below(living.len() as u64) as usize);
+        let victims = Vec::from_iter((0..self.options.nodes / 8).map(draw));
+        let gone = self.network.destroy(&victims, Loss::Killed)?;
+        self.network.local("add", [victims.len()])?;
+        self.until("the committees are whole after a storm", |life| {
+            let is_whole = |it: &Partition| {
+                it.custodies().count() == 1 && it.committee.members.iter().all(|member| !gone.contains(&member.id))
+            };
+            Ok(life.current().state.partitions().all(is_whole))
+        })
+    }
+
+    fn until_idle(&self) -> anyhow::Result<()> {
+        self.until("the nodes are idle", |life| {
+            let ((), usage) = life.network.watch(|| sleep(SECOND))?;
+            Ok(usage.cpu_seconds < IDLE * life.options.nodes as f64)
+        })
+    }
+
+    fn until(&self, what: &str, holds: impl Fn(&Self) -> anyhow::Result<bool>) -> anyhow::Result<()> {
+        let began = Instant::now();
+        while !holds(self)? {
+            ensure!(began.elapsed() < PATIENCE, "gave up waiting until {what}");
+            sleep(SECOND);
+        }
+        Ok(())
+    }
+
+    fn current(&self) -> Arc<Snapshot> {
+        self.runtime.block_on(self.loader.client().catch_up())
+    }
+}
