@@ -376,6 +376,7 @@ those that are open, and [docs/performance.md](../../docs/reference/performance.
 - [PG33. Saved rows were asked about again, and then dropped from the pay](PG33-saved-rows-asked-again.md)
 - [PG34 and PG35. The page asked too much, and forgot the answers](PG34-PG35-questions-on-the-page.md)
 - [PG37 and PG38. Stale notices, receipts and samples](PG37-PG38-stale-notices-and-samples.md)
+- [PG39 to PG41. A long outage, and leaving](PG39-PG41-outages-and-leaving.md)
 - [TC1. Leaving out a thin cell changed what a coefficient means](TC1-thin-cell-changes-a-term.md)
 - [`verify` accepted some changed exhibits](changed-exhibits-verified.md)
 - [A very deep Parquet schema overflowed the stack of `load`](deep-parquet-schema.md)

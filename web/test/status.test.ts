@@ -108,3 +108,37 @@ test("a node near its limit on disk that has left can be switched off, and the n
   await see(page, "4 of 4");
   await page.locator(".notice.good").waitFor();
 });
+
+test("the alarms stay, marked as old, when the log has stood still for an epoch", async (context) => {
+  const { network, page, nodes } = await watched(context, "--nodes 4 --committee 4 --epoch 20s");
+  await load(network, crowd("miami", 3, 1000));
+  const stopped = nodes.slice(GATEWAYS);
+  for (const { pid } of stopped) process.kill(pid, "SIGKILL");
+  await page.clock.setFixedTime(Date.now() + 3_600_000);
+  await see(page, "The shared log has stopped");
+  await see(page, "Old news: this is the last that is known");
+
+  let printed = "";
+  await eventually(async () =>
+    (printed = (await command(network, "status", "--timeout=5s")).text).includes("Old news"),
+  );
+  for (const alarm of [await page.getByText("Keep the disks").innerText(), printed]) {
+    for (const { id } of stopped) assert.match(alarm, new RegExp(`Keep the disks.*${id}`));
+  }
+  assert.equal(await page.getByText("clock is wrong").count(), 0);
+});
+
+test("a node that no other can replace is told so, and leaves once one is added", async (context) => {
+  const { network, page } = await watched(context, "--nodes 4 --committee 4");
+  const [says, folder] = [await ownPage(network, 3), `${network.dir}/nodes/3`];
+  await command(network, "node", "leave", folder, "--timeout=1s");
+  await says("no other node can take its seat");
+  await see(page, "A node wants to leave, and no other can take its seat. Add a node");
+  assert.match((await command(network, "status")).text, /Add a node/);
+  assert.match((await command(network, "node", "doctor", folder)).text, /PROBLEM roster .*ask for a new node/);
+
+  await network.run("local", "add", network.dir, "1");
+  await says("can be switched off");
+  await see(page, "Every committee can save trips");
+  assert.match((await command(network, "status")).text, /^4 nodes, /m);
+});

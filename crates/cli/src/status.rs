@@ -5,9 +5,9 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::StreamExt;
 use futures::future::{join_all, ready};
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use ledgerline_client::{Backlog, Client, Upgrade, age, alarms, has_left, is_current};
 use ledgerline_committee::PublicKey;
 use ledgerline_ledger::{Custody, Derived, Kind, Partition, Roster, Seats, Snapshot};
@@ -29,7 +29,17 @@ const ROLL_CALL: Duration = Duration::from_secs(3);
 pub async fn status(options: &Options) -> anyhow::Result<()> {
     let (home, output) = (options.home()?, options.output());
     let client = home.client(&anonymous());
-    let (current, stocks) = look_with_stocks(options, &home, &client).await?;
+    let (current, stocks, late) = match look_with_stocks(options, &home, &client).await {
+        Ok((current, stocks)) => (current, stocks, None),
+        // The alarms matter most when the log has stood still for long.
+        Err(late) if client.follower().heard().now_or_never().is_some() => {
+            let last = client.replica().current();
+            let age = humantime::format_duration(Duration::from_secs(age(last.tip).as_secs()));
+            output.say(format!("Old news: this is the last that any node knows, from {age} ago."));
+            (last.clone(), vec![None; last.state.partitions().len()], Some(late))
+        }
+        Err(late) => return Err(late),
+    };
     let stocked = || current.state.partitions().zip(stocks.iter().copied());
     let (state, council) = (&current.state, current.state.council().members(home.network()));
     let schema = state.cities().schema(home.network(), state.position());
@@ -48,6 +58,7 @@ pub async fn status(options: &Options) -> anyhow::Result<()> {
         "upgrade": Upgrade::of(state),
         "height": current.tip.height,
         "age_ms": age(current.tip).as_millis() as u64,
+        "old": late.is_some(),
         "nodes": state.roster().nodes().len(),
         "absent": absent().map(|node| node.id.to_string()).collect::<Vec<_>>(),
         "turnout": {"present": turnout.present, "needed": turnout.needed},
@@ -63,7 +74,8 @@ pub async fn status(options: &Options) -> anyhow::Result<()> {
         "partitions": stocked().zip(&tallies).map(record).collect::<Vec<_>>(),
     }));
 
-    let (nodes, jobs) = (state.roster().nodes().len(), state.jobs().open().len());
+    let left = state.roster().nodes().filter(|node| has_left(home.network(), state, &node.id)).count();
+    let (nodes, jobs) = (state.roster().nodes().len() - left, state.jobs().open().len());
     output.say(format!("Network {:?}: epoch {}, position {}", home.network().id(), state.epoch(), state.position()));
     output.say(format!("{nodes} nodes, {} of them on the council; {jobs} jobs open", council.len()));
     state.partitions().filter_map(Backlog::of).for_each(|backlog| output.say(format!("Jobs wait: {backlog}")));
@@ -77,7 +89,7 @@ pub async fn status(options: &Options) -> anyhow::Result<()> {
     if !missed.is_empty() {
         output.say(format!("Absent: {}", missed.join(" ")));
     }
-    let down = if output.json { Vec::new() } else { stopped_councillors(&client, !is_current(&current)).await };
+    let down = if output.json { Vec::new() } else { stopped_nodes(&client, &current).await };
     let is_there = |id: &PublicKey| !state.roster().is_absent(id) && !down.contains(id);
     alarms(home.network(), &current, is_there).iter().for_each(|alarm| output.say(alarm));
     archive::say(state, &tallies, output);
@@ -95,18 +107,21 @@ pub async fn status(options: &Options) -> anyhow::Result<()> {
         &["partition", "members", "holders", "batches", "uploads", "padded rows", "handoffs", "masks in stock"],
         &rows,
     );
-    Ok(())
+    late.map_or(Ok(()), Err)
 }
 
-/// Those that cannot be dialled, or are silent while a block is overdue. A log that has stopped cannot say that they are absent.
-async fn stopped_councillors(client: &Client, is_overdue: bool) -> Vec<PublicKey> {
+/// The councillors that cannot be dialled. While a block is overdue, any node that is silent: a log that has stopped cannot say who is absent.
+async fn stopped_nodes(client: &Client, current: &Snapshot) -> Vec<PublicKey> {
+    let is_overdue = !is_current(current);
     let patience = if is_overdue { ROLL_CALL } else { GLANCE };
     let probe = async |peer: Peer| match wire::call(client.follower().endpoint(), peer, Probe, patience).await {
         Err(NoReply::Link(CallError::Unreachable(_))) => Some(peer.key),
         Err(NoReply::Late) if is_overdue => Some(peer.key),
         _ => None,
     };
-    join_all(client.follower().council().into_iter().map(probe)).await.into_iter().flatten().collect()
+    let everybody = || current.state.roster().nodes().filter_map(|node| client.follower().peer(&node.id)).collect();
+    let peers = if is_overdue { everybody() } else { client.follower().council() };
+    join_all(peers.into_iter().map(probe)).await.into_iter().flatten().collect()
 }
 
 pub async fn verdicts(options: &Options) -> anyhow::Result<()> {

@@ -30,6 +30,11 @@ pub fn alarms(network: &Network, current: &Snapshot, is_there: impl Fn(&PublicKe
             turnout.present, turnout.needed
         ));
     }
+    if state.roster().nodes().any(|node| state.is_stranded(network, &node.id)) {
+        alarms.push(
+            "A node wants to leave, and no other can take its seat. Add a node, from a group that has few.".into(),
+        );
+    }
     if let Some(thin) = state.thin_draw() {
         alarms.push(format!(
             "Alarm: a draw of this epoch had only {} nodes, where about {} are usual. If somebody silenced the rest, colluders \

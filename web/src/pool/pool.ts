@@ -32,11 +32,18 @@ export class Pool {
 
   /** The latest bulletin that any gateway has shown. */
   async bulletin(reuseMs = REUSE_MS): Promise<Bulletin> {
+    const last = await this.lastBulletin(reuseMs);
+    if (!isCurrent(this.charter, last)) throw new Trouble("stale");
+    return last;
+  }
+
+  /** The same, however old it is. Nothing but the network's page may go by that. */
+  async lastBulletin(reuseMs: number): Promise<Bulletin> {
     if (!this.known || Date.now() - this.askedAt >= reuseMs) {
       await this.gateways.call("bulletin", undefined, (certified) => this.take(certified));
       this.askedAt = Date.now();
     }
-    if (!this.known || !isCurrent(this.charter, this.known.bulletin)) throw new Trouble("stale");
+    if (!this.known) throw new Trouble("stale");
     return this.known.bulletin;
   }
 

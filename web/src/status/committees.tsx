@@ -3,7 +3,7 @@
 import type { Bulletin, Partition } from "../pool/bulletin.ts";
 import { tolerated } from "../sharing/dealing.ts";
 import { Table } from "../ui/parts.tsx";
-import { counted, short, whole } from "../ui/words.ts";
+import { counted, moment, short, whole } from "../ui/words.ts";
 import type { Upgrading } from "./upgrade.tsx";
 
 /** Unsigned. */
@@ -40,13 +40,15 @@ const missing = ({ nodes }: Health) => Object.keys(nodes ?? {}).filter((id) => !
 const texts = (list: unknown) => (Array.isArray(list) ? list.filter((it) => typeof it !== "object").map(String) : []);
 
 /** The whole network, in a sentence, or else all that is wrong with it. */
-export function Verdict({ bulletin: { partitions }, health }: Seen) {
+export function Verdict({ bulletin: { partitions, timeMs }, health, isOld }: Seen & { isOld: boolean }) {
   const weak = partitions.filter((it) => ready(it, health) <= 2 * tolerated(it.members.length)).length;
   const isMoving = Object.values(health.nodes ?? {}).some((node) => node && node.behind_ms < STALLED_MS);
   const silent = missing(health).length;
   const spare = Math.min(...partitions.map((it) => ready(it, health) - 2 * tolerated(it.members.length) - 1));
   const worries = [
     !isMoving && "The shared log has stopped, so nothing can be saved or asked just now.",
+    isOld &&
+      `Old news: this is the last that is known, from ${moment(timeMs)}.${isMoving ? " Or this device's clock is wrong." : ""}`,
     partitions.length === 0 && "No committee has been drawn yet.",
     ...texts(health.alarms),
     weak > 0 && `Too few members are ready in ${counted(weak, "committee")}, so answers wait.`,

@@ -1,6 +1,6 @@
 // The network's page: what the council last endorsed, and which nodes answer now.
 
-import type { Bulletin } from "../pool/bulletin.ts";
+import { type Bulletin, isCurrent } from "../pool/bulletin.ts";
 import { json } from "../pool/gateways.ts";
 import type { Pool } from "../pool/pool.ts";
 import { Refusal, Trouble } from "../pool/trouble.ts";
@@ -18,7 +18,7 @@ const askAgain = (error: unknown) => Promise.reject(error instanceof Refusal ? n
 
 start("status.html", ({ pool }: { pool: Pool }) => {
   const [seen, work] = usePolled(pool, REFRESH_MS, async () => ({
-    bulletin: await pool.bulletin(0),
+    bulletin: await pool.lastBulletin(0),
     health: await pool.gateways.call("health", undefined, json<Health>).catch(askAgain),
   }));
   return (
@@ -27,7 +27,7 @@ start("status.html", ({ pool }: { pool: Pool }) => {
       <Doing work={work}>{!seen && "Asking the volunteers…"}</Doing>
       {seen && !work.trouble && (
         <>
-          <Verdict {...seen} />
+          <Verdict {...seen} isOld={!isCurrent(pool.charter, seen.bulletin)} />
           <Totals {...seen} />
           <Missing {...seen} />
           {seen.health.upgrade && <Upgrade {...seen.health.upgrade} />}

@@ -216,6 +216,10 @@ fn standing(folder: &Folder, network: &Network, Snapshot { state, .. }: &Snapsho
         !roster.is_absent(&id),
         "it missed the last registration, and counts as absent until it runs and others reach it"
     );
+    ensure!(
+        !state.is_stranded(network, &id),
+        "it wants to leave, and no other node can take its seat; ask for a new node"
+    );
     let wish = if roster.is_leaving(&id) { ", leaving" } else { "" };
     Ok(format!("present{wish}; seats on committees: {}", state.custodies_of(id).count()))
 }

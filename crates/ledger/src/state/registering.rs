@@ -155,6 +155,15 @@ impl State {
             .turnout(self.seatable(network, self.roster.willing()), self.seatable(network, staying))
     }
 
+    /// Whether a node that is leaving has a seat, and those who stay could not fill a committee without it.
+    pub fn is_stranded(&self, network: &Network, node: &PublicKey) -> bool {
+        let (seats, groups) =
+            (network.parameters().committee_size as usize, self.roster.groups().members(network).len());
+        self.roster.is_leaving(node)
+            && self.partitions().any(|partition| partition.latest().committee.seat_of(node).is_some())
+            && !Census::of(self.roster.willing()).fills(seats, crate::group_cap(seats, groups))
+    }
+
     /// The turnout of the last of this epoch's draws that was [thin](Turnout::is_thin), if any was.
     pub fn thin_draw(&self) -> Option<Turnout> {
         self.registrations.thin_draw

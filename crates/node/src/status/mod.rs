@@ -121,6 +121,9 @@ fn condition(node: &Node, current @ Snapshot { state, .. }: &Snapshot) -> (&'sta
              this lasts, ask for a new node with open council ports.",
             true,
         ),
+        () if state.is_stranded(node.network(), &id) => {
+            ("It wants to leave, and no other node can take its seat. Keep it running, and ask for a new node.", false)
+        }
         () if roster.is_leaving(&id) => ("Handing over its shares. Keep it running.", true),
         () if state.custodies_of(id).next().is_none() && state.slots().owners().contains(&id) => {
             ("Storing the archive's fragments, and ready for a seat.", true)

@@ -18,7 +18,9 @@ impl Status {
              <meta http-equiv=refresh content=30>\
              <meta name=viewport content='width=device-width,initial-scale=1'><style>{STYLE}</style>\
              <main><h1>Your Ledgerline node</h1><p class={mood}><b>{mark}</b> {condition}</p>\
-             <h2>Seats</h2>{seats}<h2>Figures</h2><dl>{figures}</dl></main>\
+             <h2>Seats</h2>{seats}<h2>Figures</h2><dl>{figures}</dl>\
+             <h2>To leave</h2><p>Run <code>ledgerline node leave</code> with this node's folder, and keep the node running \
+             until this page says that it can be switched off.</main>\
              <footer><p><a href=''>Refresh</a> · <a href=metrics>Metrics for Prometheus</a>\
              <p>Node <code>{id}</code><br>Network <code>{network}</code></footer></html>"
         )
