@@ -60,5 +60,5 @@ Members must make the same plan whenever they take a job up. So an entry is neit
 
 ## Beside it
 
-- **A regression waited 0.16 s for five masks,** which were too few to be worth a shelf of the stock. A shelf of 64 now serves those. In the same runs it took 1.77 to 1.87 s, for 2.04 and 2.11.
+- **A regression waited 0.16 s for five masks,** which were too few to be worth a shelf of the stock. A shelf of 16 now serves those. In the same runs it took 1.77 to 1.87 s, for 2.04 and 2.11.
 - **A home is chosen among partitions that are in no handoff.** One committee cannot show what that gains, and it has not been timed.

@@ -28,7 +28,7 @@ use crate::{blocking, lock};
 /// A shelf for each round of a usual median, and then one for a round that takes [`FEW`] masks at most, as a regression's does.
 const ROUNDS: usize = 3;
 const SHELVES: usize = ROUNDS + 1;
-const FEW: usize = 64;
+const FEW: usize = 16;
 /// What the median driver takes. The disk mask pool holds that, and twice as much once a job has drawn on it.
 const MASKS_A_LOGBOOK: usize = 3;
 /// Twice this is 403 MB.
