@@ -83,6 +83,7 @@ impl Options {
             seed: u64::from(seed) << 32,
             coins: Prg::new(&Seed([0; 32]).derive(&seed)),
         };
+        life.contribute(self.partition_rows / 4, usize::MAX)?;
         let (mut steps, mut headway) = (Vec::<Step>::new(), Instant::now());
         while steps.last().is_none_or(|step| step.objects < self.objects) {
             if (steps.len() + 1).is_multiple_of(self.storm_every) {
