@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex};
 
 use ledgerline_archive::Listing;
-use ledgerline_archive::cipher::{self, Ciphertext, KEY, Keys, Nonce, Upload, WrongKeys, clear};
+use ledgerline_archive::cipher::{self, Ciphertext, ErasedKey, KEY, Keys, Nonce, Upload, WrongKeys, clear};
 use ledgerline_committee::note::Purpose;
-use ledgerline_committee::{Conduct, Fallback, Moment, Place, PublicKey};
+use ledgerline_committee::{Conduct, Moment, Place, PublicKey};
 use ledgerline_lab::liar::{Attack, Liar, LyingTap};
 use ledgerline_lab::sim::{Cast, Script, Sim, Step, TIMEOUT, calmly};
 use ledgerline_ledger::Position;
@@ -68,16 +68,21 @@ impl Plain {
     }
 
     fn archived(&self) -> Vec<Ciphertext> {
-        self.encrypt((0..).map(|number| Nonce([Fp::new(number); KEY])))
+        self.encrypt(nonces(&self.uploads))
     }
 
     fn assert_encrypted_as(&self, ciphertexts: &[Ciphertext]) {
-        assert_eq!(ciphertexts.len(), self.uploads.len());
-        assert_eq!(ciphertexts, self.encrypt(ciphertexts.iter().map(|it| it.nonce)));
+        assert_eq!(ciphertexts, self.archived());
     }
 }
 
-const ENCRYPT: Step<Held, Vec<Ciphertext>> = |it, cx| Box::pin(cipher::encrypt(cx, &it.keys, &it.uploads, &it.rows));
+fn nonces(uploads: &[Upload]) -> Vec<Nonce> {
+    (0..uploads.len()).map(|number| Nonce::of(&number)).collect()
+}
+
+const TRY_TO_ENCRYPT: Step<Held, Result<Vec<Ciphertext>, ErasedKey>> =
+    |it, cx| Box::pin(async { cipher::encrypt(cx, &it.keys, (&it.uploads, &nonces(&it.uploads)), &it.rows).await });
+const ENCRYPT: Step<Held, Vec<Ciphertext>> = |it, cx| Box::pin(async { Ok(TRY_TO_ENCRYPT(it, cx).await?.unwrap()) });
 const RESTORE: Step<Held, Result<Shares, WrongKeys>> =
     |it, cx| Box::pin(cipher::restore(cx, &it.keys, &it.uploads, &it.ciphertexts));
 
@@ -210,30 +215,33 @@ fn an_attempt_with_a_wrong_product_opens_nothing_and_a_sound_one_only_the_cipher
     let (liars, openings) = (corrupt(&mut sim, &[Attack::WrongProduct], 40), Arc::<Openings>::default());
     sim.set_conduct((first_crew(&cast)[0] + 1) % 4, openings.clone());
     finish(&mut sim);
-    let [(attempt, len)] = openings.0.lock().unwrap()[..] else { panic!("one opening is all") };
-    assert_eq!(len, plain.rows.len() + (KEY + 1) * plain.uploads.len());
+    // The others are the blinded tests of the keys, which come before any product of the cipher.
+    let of_rows =
+        Vec::from_iter(openings.0.lock().unwrap().iter().copied().filter(|it| it.1 > 4 * plain.drivers.len()));
+    let [(attempt, len)] = of_rows[..] else { panic!("one opening is all") };
+    assert_eq!(len, plain.rows.len() + plain.uploads.len());
     assert!(!liars[0].told().is_empty() && liars[0].told().iter().all(|lie| lie.at.attempt != attempt));
 }
 
-/// If a row were encrypted, erased and encrypted again under one keystream, the difference would be the trip.
+/// The rows would rest on the other key alone, or be public, and could not be recalled.
 #[test]
-fn the_same_task_on_the_same_shares_never_repeats_a_keystream() {
+fn nothing_is_encrypted_under_an_erased_key() {
     let (plain, cast) = (Plain::new(), Cast::new(4, &SEED));
-    let erased = Plain { rows: vec![Fp::ZERO; plain.rows.len()], ..plain.clone() };
-    let twice: Step<Held, Vec<Ciphertext>> =
-        |held, cx| Box::pin(async { Ok([ENCRYPT(held, cx).await?, ENCRYPT(held, cx).await?].concat()) });
-    let mut pads = Vec::new();
-    // All but one member replay their coins, as liars could.
-    for (fresh, plain) in [&plain, &erased, &erased].into_iter().enumerate() {
-        let mut sim = simulate(&cast, 0, plain.share(&cast, &[]), twice);
-        sim.reseed(0, fresh as u64);
-        let made = finish(&mut sim).0.remove(0).1;
-        let elements = made.iter().flat_map(|it| &it.elements).zip(plain.rows.iter().cycle());
-        pads.extend(elements.map(|(&element, &row)| (element - row).value()));
-        pads.extend(made.iter().map(|it| it.key_check.value()));
+    let [mut driver, mut object] = [plain.clone(), plain];
+    (driver.drivers[1], object.object) = Default::default();
+    for erased in [driver, object] {
+        assert!(calmly(&cast, erased.share(&cast, &[]), TRY_TO_ENCRYPT).iter().all(|it| *it == Err(ErasedKey)));
     }
-    assert_eq!(pads.len(), 6 * (plain.rows.len() + plain.uploads.len()));
-    assert_eq!(BTreeSet::from_iter(&pads).len(), pads.len());
+}
+
+#[test]
+fn no_keystream_is_repeated_between_blocks_uploads_or_nonces() {
+    let plain = Plain::new();
+    let zeros = Plain { rows: vec![Fp::ZERO; plain.rows.len()], ..plain.clone() };
+    let made = [zeros.archived(), zeros.encrypt((100..).map(|number| Nonce::of(&number)))].concat();
+    let pads =
+        Vec::from_iter(made.iter().flat_map(|it| it.elements.iter().chain([&it.key_check])).map(|it| it.value()));
+    assert_eq!(BTreeSet::from_iter(&pads).len(), 2 * (plain.rows.len() + plain.uploads.len()));
 }
 
 #[test]
@@ -271,35 +279,6 @@ fn liars_who_bring_other_keys_or_other_rows_are_named_and_the_ciphertext_is_righ
     }
 }
 
-#[test]
-fn a_crew_can_add_the_keystream_alone_and_a_later_attempt_open_the_ciphertext() {
-    let add: Step<Held, Shares> = |it, cx| {
-        Box::pin(async {
-            if cx.is_idle() {
-                return cx.await_result(cipher::unopened_len(&it.uploads)).await;
-            }
-            let keyed = it.keys.absorb(cx).await?;
-            let unopened = cipher::add_keystream(cx, &keyed, &it.uploads, &it.rows).await?;
-            cx.share_result(unopened).await
-        })
-    };
-    let (plain, cast) = (Plain::new(), Cast::new(7, &SEED));
-    for attacks in [&[][..], &[Attack::WrongProduct]] {
-        let (held, fallback) = (plain.share(&cast, &[]), Fallback::default());
-        let own = fallback.clone();
-        let script =
-            move |place: Place| Script { fallback: Some(own.clone()), ..Script::new(held[place].clone(), add) };
-        let mut sim = Sim::new(cast.clone(), &SEED, script);
-        corrupt(&mut sim, attacks, 40);
-        let unopened = cast.reconstruct(&finish(&mut sim).0).unwrap();
-        assert_eq!(fallback.is_taken(), !attacks.is_empty());
-
-        let shares = cast.share(&unopened, &mut Prg::new(&SEED)).into_iter();
-        let states = shares.map(|shares| (plain.uploads.clone(), shares)).collect();
-        plain.assert_encrypted_as(&calmly(&cast, states, |it, cx| Box::pin(cipher::open(cx, &it.0, &it.1)))[0]);
-    }
-}
-
 /// Else no driver could go on from an archived upload.
 #[test]
 fn an_archived_upload_has_the_link_that_its_driver_knows() {
@@ -330,7 +309,7 @@ fn the_archives_benchmarks_run() {
         assert!(output.status.success(), "{options}: {}", String::from_utf8_lossy(&output.stderr));
         serde_json::from_slice(&output.stdout).unwrap()
     };
-    for more in ["", " --restore", " --ordinary"] {
+    for more in ["", " --restore", " --restore --ordinary"] {
         assert_eq!(bench(&format!("cipher --committee 4 --uploads 4 --in-flight 2 --rounds 2{more}"))["rows"], 216);
     }
     assert_eq!(bench("fragments --uploads 4 --runs 1")["object_bytes"], 4 * 177 + 54 * 48);

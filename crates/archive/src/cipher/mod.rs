@@ -124,7 +124,7 @@ pub struct ErasedKey;
 /// Encrypts the uploads' rows, which lie end to end, and opens the ciphertext once every product is proved.
 ///
 /// A nonce may serve again, and so may blocks of one upload in several calls, but **never for other rows**.
-pub async fn encrypt_under(
+pub async fn encrypt(
     cx: &mut Context,
     keys: &Keys,
     (uploads, nonces): (&[Upload], &[Nonce]),
@@ -152,8 +152,6 @@ pub async fn encrypt_under(
 }
 
 /// Shares of each upload's key check and then its keystream, end to end. It opens nothing, so it suits a crew-only attempt.
-///
-/// This is for [decrypting](decrypt). Only [`add_keystream`] may encrypt, since it draws the nonces itself.
 pub async fn keystream(cx: &mut Context, keyed: &Keyed, uploads: &[Upload], nonces: &[Nonce]) -> Result<Shares, Halt> {
     assert_eq!(uploads.len(), nonces.len());
     if uploads.is_empty() {
@@ -194,52 +192,6 @@ fn absorbed(nonce: Nonce, sequence: u64, block: usize) -> [Fp; WIDTH] {
     lanes[KEY] = Fp::new(sequence);
     lanes[COUNTER] = Fp::new(block as u64);
     lanes
-}
-
-/// Encrypts the uploads' rows, which lie end to end, and opens the ciphertext once every product is proved.
-pub async fn encrypt(cx: &mut Context, keys: &Keys, uploads: &[Upload], rows: &[Fp]) -> Result<Vec<Ciphertext>, Halt> {
-    let keyed = keys.absorb(cx).await?;
-    let unopened = add_keystream(cx, &keyed, uploads, rows).await?;
-    open(cx, uploads, &unopened).await
-}
-
-/// The second part of [`encrypt`], after the keys are absorbed: shares of each upload's nonce, key check and ciphertext. It opens nothing, so it suits a
-/// crew-only attempt, whose result any later attempt may [`open`], as often as it takes.
-///
-/// The nonces are hashed from the attempt's transcript. That begins with the attempt's name, which has every member's fresh
-/// ticket, so no retry, old disk or decree repeats a keystream.
-pub async fn add_keystream(cx: &mut Context, keyed: &Keyed, uploads: &[Upload], rows: &[Fp]) -> Result<Shares, Halt> {
-    assert_eq!(uploads.len() + rows.len(), keystream_len(uploads));
-    assert!(uploads.iter().all(|upload| upload.skip == 0), "all of an upload has one nonce");
-    let mut challenge = cx.challenge();
-    let nonces = Vec::from_iter(uploads.iter().map(|_| Nonce::random(&mut challenge)));
-    let stream = keystream(cx, keyed, uploads, &nonces).await?;
-
-    let (mut stream, mut rows) = (stream.iter().copied(), rows.iter());
-    let mut unopened = Vec::with_capacity(unopened_len(uploads));
-    for (upload, nonce) in uploads.iter().zip(nonces) {
-        unopened.extend(nonce.0.into_iter().chain(stream.next()));
-        unopened.extend(rows.by_ref().take(upload.len).zip(&mut stream).map(|(&row, pad)| row + pad));
-    }
-    Ok(unopened.into())
-}
-
-/// The length of what [`add_keystream`] returns.
-pub fn unopened_len(uploads: &[Upload]) -> usize {
-    KEY * uploads.len() + keystream_len(uploads)
-}
-
-/// The last part of [`encrypt`].
-pub async fn open(cx: &mut Context, uploads: &[Upload], unopened: &[Fp]) -> Result<Vec<Ciphertext>, Halt> {
-    assert_eq!(unopened.len(), unopened_len(uploads));
-    let mut opened = cx.open(unopened).await?.into_iter();
-    let mut next = || opened.next().expect("the lengths agree");
-    let ciphertext = |upload: &Upload| Ciphertext {
-        nonce: Nonce(std::array::from_fn(|_| next())),
-        key_check: next(),
-        elements: (0..upload.len).map(|_| next()).collect(),
-    };
-    Ok(uploads.iter().map(ciphertext).collect())
 }
 
 /// Shares of the uploads' rows, end to end, unless a key check fails. All that is opened is which do.

@@ -35,13 +35,13 @@ pub struct Options {
     /// How many batches are worked on at once
     #[arg(long, default_value = "6")]
     in_flight: NonZero<usize>,
-    /// How many batches follow each other in each of those lanes. One attempt absorbs the keys of them all
+    /// How many batches follow each other in each of those lanes. In restoring, one attempt absorbs the keys of them all
     #[arg(long, default_value = "3")]
     rounds: NonZero<usize>,
     /// Restore rows, in place of encrypting them
     #[arg(long)]
     restore: bool,
-    /// Have all members hold every value, as they do once a crew-only attempt has failed
+    /// In restoring, have all members hold every value, as they do once a crew-only attempt has failed
     // Off by default, since it takes half as many bytes again. It shows what one liar can force. See journal/archive-cipher.md.
     #[arg(long)]
     ordinary: bool,
@@ -95,19 +95,22 @@ impl Options {
         })
     }
 
-    /// One member's tasks in one lane: the keys, and then for each batch its keystream and its opening.
+    /// One member's tasks in one lane. To restore, those are the keys, and then for each batch its keystream and its key checks.
     async fn take_part(self, seat: Arc<Seat>, number: usize, lane: Arc<Lane>) -> Made {
         let run = async |stage: Stage, uploads: Range<usize>, (name, input): (Digest, Made)| {
-            let fallback = (!self.ordinary && !matches!(stage, Stage::Open | Stage::Decrypt)).then(Fallback::default);
+            let fallback =
+                (!self.ordinary && !matches!(stage, Stage::Encrypt | Stage::Decrypt)).then(Fallback::default);
             let work = Digest::of("stage of the cipher", &(number, stage as u8, uploads.start));
             seat.run(work, Task { lane: lane.clone(), number, stage, uploads, name, input, fallback }).await
         };
-        let stages = if self.restore { [Stage::Keystream, Stage::Decrypt] } else { [Stage::AddKeystream, Stage::Open] };
-        let (keyed, mut all) = (run(Stage::Absorb, 0..0, Default::default()).await, Made::default());
+        let keyed = if self.restore { run(Stage::Absorb, 0..0, Default::default()).await } else { Default::default() };
+        let mut all = Made::default();
         for first in (0..lane.uploads.len()).step_by(self.uploads.get()) {
             let uploads = first..first + self.uploads.get();
-            let unopened = run(stages[0], uploads.clone(), keyed.clone()).await;
-            let (_, made) = run(stages[1], uploads, unopened).await;
+            let (_, made) = match self.restore {
+                true => run(Stage::Decrypt, uploads.clone(), run(Stage::Keystream, uploads, keyed.clone()).await).await,
+                false => run(Stage::Encrypt, uploads, Default::default()).await,
+            };
             all.shares = Shares::concat([&all.shares, &made.shares]);
             all.ciphertexts.extend(made.ciphertexts);
         }
@@ -123,7 +126,7 @@ struct Lane {
     rows: Vec<Fp>,
     ciphertexts: Vec<Ciphertext>,
     /// Each member's shares of the keys and the rows.
-    shares: Vec<(Keys, Shares)>,
+    shares: Vec<(Shares, Shares)>,
 }
 
 /// What a task leaves a member: one or the other.
@@ -146,9 +149,7 @@ impl Lane {
         let rows = coins.elements(uploads.iter().map(|upload| upload.len).sum());
         let split = |shares: Shares| {
             let (keys, rows) = shares.split_at(KEY + drivers.len());
-            let mut pairs = Keys::default();
-            keys[KEY..].chunks(KEY).for_each(|driver| _ = pairs.push(driver, &keys[..KEY]));
-            (pairs, rows.into())
+            (keys.into(), rows.into())
         };
         let shares = cast.share(&[&object[..], &drivers, &rows].concat(), coins).into_iter().map(split).collect();
         let mut lane = Self { uploads, drivers, object, rows, ciphertexts: Vec::new(), shares };
@@ -171,9 +172,7 @@ impl Lane {
             ensure!(rows.context("the members disagree")? == self.rows, "the rows are wrong");
             return Ok(());
         }
-        let made = Vec::from_iter(results.map(|made| &made.ciphertexts));
-        let right = self.encrypted(made[0].iter().map(|it| it.nonce));
-        ensure!(right.len() == self.uploads.len() && made.iter().all(|it| **it == right), "the ciphertext is wrong");
+        ensure!(results.into_iter().all(|made| made.ciphertexts == self.ciphertexts), "the ciphertext is wrong");
         Ok(())
     }
 
@@ -187,8 +186,7 @@ impl Lane {
 #[derive(Clone, Copy)]
 enum Stage {
     Absorb,
-    AddKeystream,
-    Open,
+    Encrypt,
     Keystream,
     Decrypt,
 }
@@ -234,21 +232,21 @@ impl Program for Task {
         }
         let (lane, input) = (&self.lane, &self.input.shares);
         let (uploads, ciphertexts) = (&lane.uploads[self.uploads.clone()], &lane.ciphertexts[self.uploads.clone()]);
-        let ((keys, rows), keyed) = (&lane.shares[cx.place()], || Keyed(input.clone()));
+        let nonces = Vec::from_iter(ciphertexts.iter().map(|it| it.nonce));
+        let ((keys, rows), mut pairs) = (&lane.shares[cx.place()], Keys::default());
+        let mut pair = |upload: &Upload| pairs.push(&keys[KEY * (1 + upload.keys)..][..KEY], &keys[..KEY]);
         let shares = match (self.stage, cx.is_idle()) {
-            (Stage::Absorb, true) => cx.await_result(keys.keyed_len()).await?,
-            (Stage::AddKeystream, true) => cx.await_result(cipher::unopened_len(uploads)).await?,
+            (Stage::Absorb, is_idle) => {
+                lane.uploads.iter().for_each(|upload| _ = pair(upload));
+                if is_idle { cx.await_result(pairs.keyed_len()).await? } else { pairs.absorb(cx).await?.0 }
+            }
             (Stage::Keystream, true) => cx.await_result(cipher::keystream_len(uploads)).await?,
-            (Stage::Absorb, false) => keys.absorb(cx).await?.0,
-            (Stage::AddKeystream, false) => {
-                cipher::add_keystream(cx, &keyed(), uploads, &rows[lane.rows_of(&self.uploads)]).await?
-            }
-            (Stage::Keystream, false) => {
-                cipher::keystream(cx, &keyed(), uploads, &Vec::from_iter(ciphertexts.iter().map(|it| it.nonce))).await?
-            }
+            (Stage::Keystream, false) => cipher::keystream(cx, &Keyed(input.clone()), uploads, &nonces).await?,
             (Stage::Decrypt, _) => cipher::decrypt(cx, input, ciphertexts).await?.expect("the keys are right"),
-            (Stage::Open, _) => {
-                return Ok(Made { ciphertexts: cipher::open(cx, uploads, input).await?, ..Made::default() });
+            (Stage::Encrypt, _) => {
+                let uploads = Vec::from_iter(uploads.iter().map(|upload| Upload { keys: pair(upload), ..*upload }));
+                let made = cipher::encrypt(cx, &pairs, (&uploads, &nonces), &rows[lane.rows_of(&self.uploads)]).await?;
+                return Ok(Made { ciphertexts: made.expect("no key is erased"), ..Made::default() });
             }
         };
         let shares = if cx.is_idle() { shares } else { cx.share_result(shares).await? };

@@ -1,6 +1,7 @@
 mod model;
 mod packs;
 mod summaries;
+mod tables;
 
 use std::ops::Range;
 

@@ -105,7 +105,7 @@ impl Encrypting {
             nonces.push(nonce);
         }
         drop(shares);
-        let ciphertexts = cipher::encrypt_under(cx, &keys, (&uploads, &nonces), &rows).await?.map_err(|error| {
+        let ciphertexts = cipher::encrypt(cx, &keys, (&uploads, &nonces), &rows).await?.map_err(|error| {
             tracing::error!(tenure = ?seat.tenure, %error, "nothing is archived");
             Halt::Abstained
         })?;

@@ -16,7 +16,7 @@ use crate::world::disk::Image;
 use crate::world::promises::{self, Violation};
 
 impl Run {
-    fn resolve<T: Statement>(&self, resolution: T)
+    pub(super) fn resolve<T: Statement>(&self, resolution: T)
     where
         Entry: From<Resolved<T>>,
     {
@@ -47,7 +47,7 @@ impl Run {
     }
 
     /// The position and the rows of each batch that has any of a partition's drivers.
-    fn batches_of(&self, partition: &Partition) -> BTreeMap<u64, (Position, u64)> {
+    pub(super) fn batches_of(&self, partition: &Partition) -> BTreeMap<u64, (Position, u64)> {
         let mut batches = BTreeMap::new();
         for filed in self.nodes.council.filed() {
             let Event::Saved { batch, .. } = filed.record.event else { continue };
@@ -94,6 +94,12 @@ impl Run {
             })?;
             found.extend(trips.take());
         }
+        self.compare_trips(found)
+    }
+
+    /// Checks that the stored forms of some trips are those of the receipts, less withdrawals.
+    pub(super) fn compare_trips(&self, found: Vec<Vec<Fp>>) -> Result<(), Violation> {
+        let (format, then) = (Format::new(&self.nodes.network.charter().schema), self.nodes.council.current());
         let record = lock(&self.clients.record);
         let stored = |(_, trip)| format.trips().store(&format.encode_trip(trip).expect("it was saved")).concat();
         let wanted = Vec::from_iter(promises::counted(&record, then.state.position()).into_iter().map(stored));
@@ -107,6 +113,26 @@ impl Run {
 
     /// The stored form of the trips in every batch and pack that the honest members of a partition at rest can put together.
     fn trips_on_disk(&self, format: &Format, partition: &Partition) -> Result<Vec<Vec<Fp>>, &'static str> {
+        let has_trips = |id: &BatchId| id.sequence < Derived::SERIES || Derived::is_pack(id.sequence);
+        let mut batches = BTreeMap::new();
+        for (id, mut rows) in self.sharings_on_disk(partition, has_trips)? {
+            if Derived::is_pack(id.sequence) {
+                let unpack = |row: &[Fp]| format.pack().unpack(row)[0].clone();
+                rows = rows.concat().chunks(format.pack().bits.len()).map(unpack).collect();
+            }
+            if batches.insert(id.sequence, rows.clone()).is_some_and(|other| other != rows) {
+                return Err("has two sharings of one batch that differ");
+            }
+        }
+        Ok(batches.into_values().flatten().filter(|row| row.iter().any(|&it| it != Fp::ZERO)).collect())
+    }
+
+    /// The sealed rows of each wanted sharing that they can put together, once no other committee has any left.
+    pub(super) fn sharings_on_disk(
+        &self,
+        partition: &Partition,
+        is_wanted: impl Fn(&BatchId) -> bool,
+    ) -> Result<BTreeMap<BatchId, Vec<Vec<Fp>>>, &'static str> {
         let (scratch, mut stores) = (tempfile::tempdir().map_err(|_| "has no room to be checked")?, Vec::new());
         for node in self.nodes.all.iter().filter(|node| node.lies.is_none()) {
             let (seats, prefix) = (node.path.join("data/seats"), format!("partition-{}-tenure-", partition.id));
@@ -120,22 +146,14 @@ impl Run {
                 stores.extend(Store::open(scratch.path().join(seat.to_string())).ok().map(|store| (seat, store)));
             }
         }
-        let has_trips = |id: &BatchId| id.sequence < Derived::SERIES || Derived::is_pack(id.sequence);
         let held = stores.iter().flat_map(|(_, store)| store.batches(..).unwrap_or_default()).map(|held| held.id);
-        let mut batches = BTreeMap::new();
-        for id in BTreeSet::from_iter(held.filter(has_trips)) {
+        let mut sharings = BTreeMap::new();
+        for id in BTreeSet::from_iter(held.filter(is_wanted)) {
             let holders = Vec::from_iter(stores.iter().filter(|it| it.1.snapshot(&[id]).is_ok()).cloned());
             if holders.len() > partition.committee.t() {
-                let mut rows = sealed_rows_of(&holders, id).ok_or("has a sharing with false seals")?;
-                if Derived::is_pack(id.sequence) {
-                    let unpack = |row: &[Fp]| format.pack().unpack(row)[0].clone();
-                    rows = rows.concat().chunks(format.pack().bits.len()).map(unpack).collect();
-                }
-                if batches.insert(id.sequence, rows.clone()).is_some_and(|other| other != rows) {
-                    return Err("has two sharings of one batch that differ");
-                }
+                sharings.insert(id, sealed_rows_of(&holders, id).ok_or("has a sharing with false seals")?);
             }
         }
-        Ok(batches.into_values().flatten().filter(|row| row.iter().any(|&it| it != Fp::ZERO)).collect())
+        Ok(sharings)
     }
 }
