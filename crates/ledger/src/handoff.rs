@@ -212,7 +212,7 @@ impl Partition {
 
     /// Draw.
     pub(crate) fn appoint(&mut self, committee: Committee, now: Moment) {
-        self.drop_draft();
+        self.interrupt_draft();
         let drawn = self.next_custody(committee);
         let succession = &mut self.succession;
         succession.drawn_ms = now.time_ms;

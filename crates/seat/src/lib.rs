@@ -65,7 +65,7 @@ pub use self::seating::Seating;
 pub use self::stretches::Stretch;
 use self::stretches::View;
 pub use self::summary::Difference;
-pub use self::table::{Decryption, KeyShares, staying_keys};
+pub use self::table::{Decryption, KeyShares, Staying};
 pub use self::updating::NextPage;
 
 /// How soon a commit that failed is tried again.

@@ -1,5 +1,6 @@
 //! A directory's bytes: an index, which has each page's hash, first pseudonym and length; the pages; and the catalogue.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -44,14 +45,22 @@ impl Directory {
 
     /// Reads one, if these are the very bytes of the directory with this root.
     pub fn decode(root: &DirectoryRoot, bytes: &[u8]) -> Option<Self> {
+        let mut drivers = BTreeMap::new();
+        let catalogue = Self::read_through(root, bytes, |page| drivers.extend(page.accounts))?;
+        Some(Self { catalogue, drivers })
+    }
+
+    /// Whether they are. That takes little memory.
+    pub fn check(root: &DirectoryRoot, bytes: &[u8]) -> bool {
+        Self::read_through(root, bytes, drop).is_some()
+    }
+
+    fn read_through(root: &DirectoryRoot, bytes: &[u8], mut take: impl FnMut(Page)) -> Option<Vec<Catalogued>> {
         let index = DirectoryIndex::decode(root, bytes.get(..DirectoryIndex::len(root))?)?;
-        let mut directory = Self { catalogue: index.catalogue(bytes.get(index.catalogue_at()..)?)?, ..Self::default() };
-        for (number, from) in index.froms.iter().enumerate() {
-            let proof = index.proof(number, bytes.get(index.place(number))?.into())?;
-            let page = borsh::from_slice::<Page>(&proof.page).ok().filter(|page| page.from == *from)?;
-            directory.drivers.extend(page.accounts);
+        for number in 0..index.pages() {
+            take(index.page(number, bytes.get(index.place(number))?)?);
         }
-        Some(directory)
+        index.catalogue(bytes.get(index.catalogue_at()..)?)
     }
 }
 
@@ -96,6 +105,17 @@ impl DirectoryIndex {
     /// Where a page lies.
     pub fn place(&self, page: usize) -> Range<usize> {
         self.starts[page]..self.starts[page + 1]
+    }
+
+    /// How many pages there are.
+    pub fn pages(&self) -> usize {
+        self.froms.len()
+    }
+
+    /// Reads one.
+    pub fn page(&self, number: usize, bytes: &[u8]) -> Option<Page> {
+        (self.tree.leaf(number as u64) == Some(Page::leaf(bytes))).then_some(())?;
+        borsh::from_slice::<Page>(bytes).ok().filter(|page| page.from == self.froms[number])
     }
 
     /// The proof of a page, given its bytes.

@@ -38,7 +38,8 @@ impl Directory {
         let follows = |it: &Listing| {
             batches.contains(&it.batch) && last.insert(it.upload.driver, it.batch).is_none_or(|last| last < it.batch)
         };
-        if batches.start != self.catalogue.last().map_or(0, |it| it.scope.batches.end) || !listings.clone().all(follows)
+        if self.catalogue.last().is_some_and(|it| it.scope.batches.end != batches.start)
+            || !listings.clone().all(follows)
         {
             return Err(OutOfOrder);
         }

@@ -71,7 +71,6 @@ fn an_object_that_is_encrypted_again_leaves_every_account_as_it_was() {
 #[test]
 fn an_object_is_refused_twice_after_a_gap_or_with_a_drivers_uploads_out_of_order() {
     let (mut listings, mut directory) = (listings([2, 2]), Directory::default());
-    assert_eq!(directory.add(catalogued(1..20), &listings), Err(OutOfOrder));
     assert_eq!(directory.add(catalogued(0..11), &listings), Err(OutOfOrder));
     listings.reverse();
     assert_eq!(directory.add(catalogued(0..20), &listings), Err(OutOfOrder));
@@ -79,6 +78,7 @@ fn an_object_is_refused_twice_after_a_gap_or_with_a_drivers_uploads_out_of_order
     listings.reverse();
     directory.add(catalogued(0..20), &listings).unwrap();
     assert_eq!(directory.add(catalogued(0..20), &listings), Err(OutOfOrder));
+    assert_eq!(directory.add(catalogued(21..30), []), Err(OutOfOrder));
 }
 
 #[test]

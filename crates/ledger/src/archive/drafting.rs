@@ -81,6 +81,7 @@ impl Partition {
         let draft = self.archive.draft().filter(|it| it.batch() == attested.statement.batch);
         let draft = draft.cloned().ok_or(Rejection::Outdated)?;
         self.check_confirmation((network, roster), now, attested)?;
+        self.archive.setbacks = self.archive.setbacks.saturating_sub(1);
         self.archive.unretired.push(draft.last.clone());
         self.archive.table = Some(draft.into());
         self.drop_draft();

@@ -26,6 +26,9 @@ pub use self::terms::Archiving;
 pub use self::withdrawing::ArchivedWithdrawal;
 use crate::{Derived, Kind, Partition, Roster, Seats};
 
+/// After so many, an object is one row group.
+const MOST_SETBACKS: u8 = 3;
+
 /// One generation of a partition's key table.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Table {
@@ -65,6 +68,8 @@ pub struct Archive {
     generations: u32,
     /// The first batch of its first object. Any earlier ones went with a table that was given up.
     start: u64,
+    /// How many more drafts have lately been dropped by draws than confirmed. Each halves the next object.
+    pub(crate) setbacks: u8,
     draft: Option<Arc<Table>>,
     table: Option<Arc<Table>>,
     settled: Option<Arc<Table>>,
@@ -144,6 +149,12 @@ impl Partition {
             self.archive.settled = Some(table);
             self.drop_spent_tables();
         }
+    }
+
+    /// Follows a draw. An object that takes longer than the time between two handoffs would never be finished.
+    pub(crate) fn interrupt_draft(&mut self) {
+        self.archive.setbacks = MOST_SETBACKS.min(self.archive.setbacks + u8::from(self.archive.draft.is_some()));
+        self.drop_draft();
     }
 
     /// The keys that it added go when the stores that have them are erased, and its ciphertext is then of no use to anybody.

@@ -36,7 +36,8 @@ impl State {
     /// An object ends with the row group that brings it to so many rows.
     pub fn object_rows(&self, network: &Network, partition: &Partition) -> u64 {
         let usual = ROW_GROUPS_AN_OBJECT * network.parameters().row_group_rows();
-        self.window(network, partition).map_or(usual, |window| (2 * window / ROW_GROUPS_A_WINDOW).clamp(1, usual))
+        let rows = self.window(network, partition).map_or(usual, |window| usual.min(window / ROW_GROUPS_A_WINDOW * 2));
+        (rows >> partition.archive.setbacks).max(1)
     }
 
     pub(super) fn archive_on(&mut self, after: u64, terms: Archiving) -> Result<(), Rejection> {

@@ -21,6 +21,8 @@ pub struct Filling {
     pub bound: u64,
     /// The whole days until then, if it is known to be growing.
     pub days_left: Option<u64>,
+    /// Whether the groups could resolve to archive, and have not.
+    pub could_archive: bool,
 }
 
 impl State {
@@ -33,8 +35,11 @@ impl State {
                 .checked_div(size.saturating_sub(then).into())?;
             u64::try_from(left_ms / u128::from(DAY_MS)).ok()
         });
+        // A partition that archives stops growing at two thirds.
+        let days_left = days_left.filter(|_| self.archiving().is_none());
         let is_near = size > bound - bound / 10 || days_left.is_some_and(|days| days < NOTICE_DAYS);
-        is_near.then_some(Filling { size, bound, days_left })
+        let could_archive = self.archiving().is_none() && crate::archive::Archiving::suits(&network.charter().schema);
+        is_near.then_some(Filling { size, bound, days_left, could_archive })
     }
 
     /// Takes a sample a day. Those from before a split would hide the growth since.
@@ -67,6 +72,10 @@ impl fmt::Display for Filling {
         write!(
             f,
             " Add nodes, so that it splits. `ledgerline group raise-bound` also makes room, at a greater risk of loss."
-        )
+        )?;
+        if self.could_archive {
+            write!(f, " So does `ledgerline group archive`, for good, by a cipher that nobody outside has reviewed.")?;
+        }
+        Ok(())
     }
 }

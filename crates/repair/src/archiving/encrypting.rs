@@ -134,7 +134,7 @@ impl Encrypting {
     /// The object with its fragments, and after that the directory in two forms.
     pub(super) fn memory_to_conclude(&self) -> usize {
         let object = self.keyed.last.rows as usize * BYTES_A_ROW;
-        (spreading::COPIES * object).max(3 * self.keyed.directory_bytes as usize)
+        (spreading::COPIES * object).max(super::DIRECTORIES * self.keyed.directory_bytes as usize)
     }
 
     /// Builds the object from each part's ciphertext, and keeps it on disk for its fragments' sake. This blocks.

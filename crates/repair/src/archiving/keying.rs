@@ -6,8 +6,8 @@ use ledgerline_archive::cipher::KEY;
 use ledgerline_archive::directory::Directory;
 use ledgerline_committee::{Context, Halt};
 use ledgerline_ledger::archive::{Catalogued, Name, Scope};
-use ledgerline_ledger::{Exclusions, Position, Ranges};
-use ledgerline_seat::{Seat, staying_keys};
+use ledgerline_ledger::{Exclusions, Ranges};
+use ledgerline_seat::{Seat, Staying};
 use ledgerline_sharing::{Digest, Field, Fp, Shares};
 use ledgerline_store::BatchId;
 
@@ -36,7 +36,9 @@ impl Keying {
         let exclusions = current.state.exclusions();
         // After a split, the other half has those.
         directory.drivers.retain(|driver, _| seat.range.covers(driver));
-        let stays = staying_keys((&directory, key), exclusions, (seat.tenure.number, seat.range));
+        let mut staying = Staying::new((key, &directory.catalogue), exclusions, (seat.tenure.number, seat.range));
+        directory.drivers.iter().for_each(|(driver, account)| staying.note(driver, account));
+        let stays = staying.keys;
         let positions = || items.iter().map(|it| it.listing.position);
         let object = Catalogued {
             name: Name::NONE,
@@ -71,7 +73,7 @@ impl Keying {
 fn assign(directory: &mut Directory, exclusions: &Exclusions, stays: &[bool], items: &[Item]) -> u64 {
     let mut keys = stays.len() as u64 + 1;
     for listing in items.iter().filter(|it| it.packed.is_some()).map(|it| &it.listing) {
-        let (driver, position): (_, Position) = (listing.upload.driver, listing.position);
+        let (driver, position) = (listing.upload.driver, listing.position);
         let account = directory.drivers.entry(driver).or_default();
         let shared = account.keys.last().filter(|last| {
             stays.get(last.key as usize) != Some(&false)

@@ -15,7 +15,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use ledgerline_archive::cipher::KEY;
 use ledgerline_archive::directory::Directory;
-use ledgerline_committee::{Context, Halt};
+use ledgerline_committee::budget::Use;
+use ledgerline_committee::{Context, Halt, Scheduler};
 use ledgerline_ledger::Ranges;
 use ledgerline_ledger::archive::{Catalogued, Table};
 use ledgerline_seat::Seat;
@@ -28,6 +29,9 @@ use self::encrypting::Encrypting;
 use self::keying::Keying;
 pub(crate) use self::spreading::Spreader;
 use crate::READYING;
+
+/// Reading a directory and writing the next takes so many times its bytes.
+const DIRECTORIES: usize = 4;
 
 /// All that is public of a table that is being made.
 pub(crate) struct Outline {
@@ -53,8 +57,10 @@ pub(crate) enum Tabling {
 
 impl Tabling {
     /// Waits until this member has all that is public of the object and of the last table.
-    pub async fn prepare(seat: &Arc<Seat>, due: &TableDue) -> Self {
+    pub async fn prepare(seat: &Arc<Seat>, due: &TableDue, scheduler: &Scheduler) -> Self {
+        let memory = DIRECTORIES * due.from.as_ref().map_or(0, |table| table.directory_bytes as usize);
         loop {
+            let _memory = scheduler.charge(Use::Results, memory);
             let prepared = match due.has_keys {
                 true => Encrypting::prepare(seat, due).await.map(|it| Self::Encrypting(it.into())),
                 false => Keying::prepare(seat, due).await.map(Self::Keying),

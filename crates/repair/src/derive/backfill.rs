@@ -112,7 +112,7 @@ impl Deriver {
             sleep(FIRST_PATIENCE).await;
         }
         let mut courtesy = self.courtesy(&due);
-        let deriving = Arc::new(Deriving::new(seat, due).await);
+        let deriving = Arc::new(Deriving::new(seat, due, &self.tasks.scheduler).await);
         let is_idle = |current: &Snapshot| current.state.jobs().under_way().next().is_none();
         loop {
             let began = Instant::now();

@@ -52,17 +52,20 @@ impl Deriver {
         Some((partition, current.state.confirmations_due(partition))).filter(|(_, due)| !due.is_empty())
     }
 
-    /// The packs that are due, and that no fellow is waited for. A draft also waits for the owners of the slots.
+    /// The packs that are due, and that no fellow is waited for. A draft waits for the owners of the slots instead.
     fn ready(&self, current: &Snapshot) -> Vec<Derived> {
         let Some((partition, mut due)) = self.confirmations_due(current) else { return Vec::new() };
         let (fellows, mut waits) = (current.state.roster().serving(&partition.committee), lock(&self.waits));
         waits.retain(|&number, _| due.iter().any(|pack| pack.number() == number));
         due.retain(|pack| {
+            // Nothing stands on a table before a Release has found it with the next committee.
+            if pack.kind == Kind::Table {
+                return self.spreader.has_counted(current);
+            }
             let since = *waits.entry(pack.number()).or_insert_with(Instant::now);
             fellows.without(partition.holders_of(pack.number())).is_empty()
                 || !self.canvass.timing.is_running(since, FOR_TOP_UPS)
         });
-        due.retain(|batch| batch.kind != Kind::Table || self.spreader.has_counted(current));
         due
     }
 

@@ -38,8 +38,8 @@ struct Part {
 
 impl Deriving {
     /// The seat must have read the records of the sources.
-    pub(crate) async fn new(seat: Arc<Seat>, due: Due) -> Self {
-        let recipe = Recipe::prepare(seat.clone(), due.clone()).await;
+    pub(crate) async fn new(seat: Arc<Seat>, due: Due, scheduler: &Scheduler) -> Self {
+        let recipe = Recipe::prepare(seat.clone(), due.clone(), scheduler).await;
         let unshared = match recipe.table() {
             Some(table) => Saved::table(due.batch().number(), table.keys()),
             None => seat.index().borrow().derived_from(due.batch(), due.sources()),

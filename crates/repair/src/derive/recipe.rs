@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use ledgerline_committee::{Context, Halt};
+use ledgerline_committee::{Context, Halt, Scheduler};
 use ledgerline_engine::DerivedCircuit;
 use ledgerline_ledger::{Derived, Kind, Partition, Ranges, Update};
 use ledgerline_query::Rate;
@@ -99,9 +99,9 @@ impl Columns {
 
 impl Recipe {
     /// The seat must have read the records of the sources.
-    pub(crate) async fn prepare(seat: Arc<Seat>, due: Due) -> Self {
+    pub(crate) async fn prepare(seat: Arc<Seat>, due: Due, scheduler: &Scheduler) -> Self {
         match due {
-            Due::Table(table) => Self::Table(Tabling::prepare(&seat, &table).await),
+            Due::Table(table) => Self::Table(Tabling::prepare(&seat, &table, scheduler).await),
             due => blocking(move || Self::new(&seat, &due)).await,
         }
     }

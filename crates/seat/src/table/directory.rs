@@ -1,6 +1,7 @@
 //! Reading a key table's directory, from this member's disk or else from any fellow's. The state has its root, so one holder is enough.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -21,6 +22,9 @@ use crate::{Seat, Seating, blocking, lock};
 
 /// How much longer one fellow has for each byte of a whole directory, before the next is asked too.
 const STAGGER_A_BYTE: Duration = Duration::from_nanos(1000);
+
+/// About a megabyte.
+const PAGES_A_READ: usize = 400;
 
 /// The index of each table that has been read, by its number.
 pub(crate) type Indexes = Mutex<BTreeMap<u64, Arc<DirectoryIndex>>>;
@@ -78,6 +82,21 @@ impl Seat {
         Directory::decode(&table.directory, &snapshot.metadata(0)?).ok_or(Error::Damaged(id))
     }
 
+    /// Reads its accounts, with little of it in memory at a time.
+    pub(super) fn read_accounts(&self, table: &Table, mut take: impl FnMut(&PublicKey, &Account)) -> Result<(), Error> {
+        let (id, snapshot, index) = self.open_directory(table)?;
+        for first in (0..index.pages()).step_by(PAGES_A_READ) {
+            let pages = first..index.pages().min(first + PAGES_A_READ);
+            let start = index.place(first).start;
+            let bytes = snapshot.some_metadata(0, start..index.place(pages.end - 1).end)?;
+            for (number, Range { start: from, end: to }) in pages.map(|number| (number, index.place(number))) {
+                let page = bytes.get(from - start..to - start).and_then(|bytes| index.page(number, bytes));
+                page.ok_or(Error::Damaged(id))?.accounts.iter().for_each(|(driver, account)| take(driver, account));
+            }
+        }
+        Ok(())
+    }
+
     fn read_part(&self, table: &Table, part: DirectoryPart) -> Result<Vec<u8>, Error> {
         match part {
             DirectoryPart::Account(driver) => Ok(wire::encode(&self.read_proof(table, &driver)?).into()),
@@ -122,7 +141,7 @@ impl Seat {
                 bytes.extend(more);
             }
             let root = table.directory.clone();
-            blocking(move || Directory::decode(&root, &bytes).map(|_| bytes.into())).await
+            blocking(move || Directory::check(&root, &bytes).then(|| bytes.into())).await
         };
         self.first_answer(table, STAGGER + STAGGER_A_BYTE * table.directory_bytes as u32, fetch).await
     }

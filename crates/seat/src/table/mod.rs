@@ -3,20 +3,21 @@
 //! A table has a sealed row for each key. Its [directory](self::directory) is its metadata, so the two are staged, scrubbed and lost together.
 
 mod directory;
+mod staying;
 
 use std::collections::BTreeMap;
 
 use ledgerline_archive::Listing;
 use ledgerline_archive::cipher::{Ciphertext, KEY, Keys, Upload};
-use ledgerline_archive::directory::Directory;
 use ledgerline_committee::PublicKey;
 use ledgerline_disk::FileError;
+use ledgerline_ledger::Position;
 use ledgerline_ledger::archive::{Catalogued, Table};
-use ledgerline_ledger::{Exclusions, Position, Span};
 use ledgerline_sharing::Shares;
 use ledgerline_store::{BatchId, Error};
 
 pub(crate) use self::directory::Indexes;
+pub use self::staying::Staying;
 use super::{Saved, Seat, Shape, TRIPS};
 
 /// A file in the seat's folder.
@@ -65,24 +66,6 @@ pub struct Decryption {
     pub keys: Keys,
     pub uploads: Vec<Upload>,
     pub ciphertexts: Vec<Ciphertext>,
-}
-
-/// Says of each of so many keys whether the committee of some tenure, which has a range of drivers, is to have more than zeros for it.
-///
-/// A driver's key goes only with the last of its uploads. So no withdrawal, however it is cut, loses a trip that it leaves in.
-pub fn staying_keys(
-    (directory, keys): (&Directory, u64),
-    exclusions: &Exclusions,
-    (tenure, range): (u64, Span),
-) -> Vec<bool> {
-    let drivers = directory.drivers.iter().filter(|(driver, _)| range.covers(driver));
-    let ranges = drivers.flat_map(|(driver, account)| account.keys.iter().map(move |it| (driver, it)));
-    let unerased = ranges.filter(|(driver, it)| !exclusions.are_erased(tenure, driver, &it.positions));
-    let mut stays = vec![false; keys as usize];
-    for key in unerased.map(|(_, it)| it.key).chain(directory.catalogue.iter().map(|object| object.key)) {
-        stays.get_mut(key as usize).into_iter().for_each(|stays| *stays = true);
-    }
-    stays
 }
 
 impl Saved {
@@ -147,9 +130,11 @@ impl Seat {
     /// As [`Self::staying`], with a run for each key. This blocks.
     pub(super) fn staying_in_table(&self, tenure: u64, saved: &Saved) -> Result<Vec<(usize, bool)>, Error> {
         let table = self.table(saved.number).ok_or(Error::Missing(saved.id()))?;
-        let (directory, current) = (self.read_directory(&table)?, self.node.replica().current());
-        let [theirs, own] = [tenure, self.tenure.number]
-            .map(|tenure| staying_keys((&directory, table.keys), current.state.exclusions(), (tenure, self.range)));
+        let (current, catalogue) = (self.node.replica().current(), self.read_catalogue(&table)?);
+        let mut both = [tenure, self.tenure.number]
+            .map(|tenure| Staying::new((table.keys, &catalogue), current.state.exclusions(), (tenure, self.range)));
+        self.read_accounts(&table, |driver, account| both.iter_mut().for_each(|it| it.note(driver, account)))?;
+        let [theirs, own] = both.map(|it| it.keys);
         // An earlier committee would take zeros for the key.
         if theirs.iter().zip(own).any(|(&stays, is_here)| stays && !is_here) {
             return Err(Error::Missing(saved.id()));

@@ -9,7 +9,7 @@ use ledgerline_archive::fake::InMemory;
 use ledgerline_archive::{Archive, DiskStore, Listing, Store as _};
 use ledgerline_disk::Dir;
 use ledgerline_ledger::archive::Archiving;
-use ledgerline_ledger::{Derived, Partition, Resolution, State};
+use ledgerline_ledger::{Derived, Partition, Resolution};
 use ledgerline_query::Format;
 use ledgerline_sharing::{Field, Fp, Seed};
 
@@ -25,8 +25,12 @@ impl Run {
     pub(super) fn take_key_step(&self, step: KeyStep) -> Result<(), Violation> {
         match step {
             KeyStep::Archive(rows, after) => {
-                self.resolve(Resolution::Archive { after: 0, terms: Archiving::new(Some(rows), Some(after)) });
-                self.until("the network archives", State::archiving).map(drop)
+                let terms = Archiving::new(Some(rows), Some(after));
+                self.resolve(Resolution::Archive {
+                    after: self.nodes.council.current().state.indexed_rows_changes(),
+                    terms,
+                });
+                self.until("the network archives", |state| (state.archiving() == Some(terms)).then_some(()))
             }
             KeyStep::Await(stage) => self.until(&format!("an object is {stage:?}"), |state| {
                 state.partitions().any(|partition| has_reached(partition, stage)).then_some(())
@@ -93,9 +97,9 @@ impl Run {
     fn listings_on_disk(&self) -> Vec<Listing> {
         let slots = self.nodes.council.current().state.slots().clone();
         let (transport, mut names) = (InMemory::default(), BTreeSet::new());
-        for node in &self.nodes.all {
+        for folder in self.nodes.all.iter().map(|node| node.path.join("data/fragments")).filter(|it| it.is_dir()) {
             let scratch = tempfile::tempdir().expect("there is room for a copy");
-            Image::of(&node.path.join("data/fragments")).write(&scratch.path().join("copy"));
+            Image::of(&folder).write(&scratch.path().join("copy"));
             let Ok((store, _)) = Dir::open(&scratch.path().join("copy")).and_then(DiskStore::open) else { continue };
             for (slot, owner) in store.slots().filter_map(|slot| Some((slot, slots.owner(slot)?))) {
                 let held = store.names(slot).unwrap_or_default().into_iter();

@@ -109,4 +109,23 @@ impl Scenario {
         scenario.at(SECOND * 100, then.into_iter().chain([Step::Keys(KeyStep::Check)]));
         scenario
     }
+
+    /// One object of so many trips is made on volunteers' lines. With the second of three seeds, jobs run meanwhile. With the third, a seat is vacant.
+    pub(super) fn encrypting(seats: usize, trips: usize, seed: u64) -> Self {
+        let mut scenario = Self::calm(seats, vec![HOME_LINE; seats], SECOND * 360_000);
+        scenario.load(trips / 12, 12);
+        // A partition goes on archiving once it has outgrown any window, and an object is a quarter of the present one.
+        let terms = [0, 3 * trips as u64].map(|rows| Step::Keys(KeyStep::Archive(rows, SECOND)));
+        scenario.at(Duration::ZERO, (seed % 3 == 2).then_some(Step::Vanish(seats - 1)).into_iter().chain(terms));
+        let stages =
+            [("packing", KeyStage::Keyed), ("encrypting", KeyStage::Drafted), ("spreading", KeyStage::Confirmed)];
+        for (name, stage) in stages {
+            let job = (seed % 3 == 1).then_some(Step::Ask(Query::FilteredMedian));
+            scenario.at(
+                Duration::ZERO,
+                [Step::Phase(name)].into_iter().chain(job).chain([Step::Keys(KeyStep::Await(stage))]),
+            );
+        }
+        scenario
+    }
 }

@@ -228,3 +228,18 @@ fn a_withdrawal_separates_the_uploads_around_it_and_erases_only_a_key_that_it_co
     let keys = [(1, first..=second), (0, first..=second), (1, before..=second), (1, first..=after)];
     assert_eq!(keys.map(is_erased), [true, false, false, false]);
 }
+
+#[test]
+fn objects_shrink_while_draws_cut_their_drafts_short_and_grow_again() {
+    let mut log = five_batches();
+    log.archive_on(Archiving { indexed_rows: Some(32), ..TERMS }).unwrap();
+    let rows = |log: &Log| log.state.object_rows(&log.network, log.first());
+    let mut sizes = vec![rows(&log)];
+    for is_cut_short in [true, false, true] {
+        is_cut_short.then(|| log.draft(2).unwrap());
+        log.hand_over_with(&[], ALL);
+        sizes.push(rows(&log));
+    }
+    log.archive_until(2);
+    assert_eq!((sizes, rows(&log)), (vec![8, 4, 4, 2], 4));
+}
