@@ -114,6 +114,7 @@ One file for each decision: the problem, the options that were tried, their numb
 - [Running figures for the median driver](running-figures.md)
 - [Testing privacy](testing-privacy.md)
 - [The archive's cipher](archive-cipher.md)
+- [The key table, and how rows become ciphertext](key-table.md)
 - [The archive's fragments](archive-fragments.md)
 - [Fragments on nodes](fragments-on-nodes.md)
 - [Returning drivers](returning-drivers.md)

@@ -26,12 +26,21 @@ pub fn store_of(network: &Cooperative, index: usize) -> PathBuf {
 
 /// What a thief with a copy of a node's store reads of the first batch.
 pub fn steal(network: &Cooperative, index: usize) -> Vec<Fp> {
+    steal_batch(network, index, 0)
+}
+
+/// The same of any batch.
+pub fn steal_batch(network: &Cooperative, index: usize, batch: u64) -> Vec<Fp> {
     let (store, mut shares) = (store_of(network, index), None);
-    eventually("the first batch is in the store", || {
+    eventually("the batch is in the store", || {
         let loot = tempfile::tempdir().unwrap();
         names_in(&store).iter().for_each(|name| _ = fs::copy(store.join(name), loot.path().join(name)));
         let copy = Store::open(loot.path()).unwrap();
-        shares = copy.batches(0..1).unwrap().first().map(|held| copy.snapshot(&[held.id]).unwrap().elements().unwrap());
+        shares = copy
+            .batches(batch..=batch)
+            .unwrap()
+            .first()
+            .map(|held| copy.snapshot(&[held.id]).unwrap().elements().unwrap());
         shares.is_some()
     });
     shares.unwrap().into_vec()

@@ -11,7 +11,7 @@ use futures::stream::FuturesUnordered;
 use ledgerline_archive::directory::{Directory, DirectoryIndex};
 use ledgerline_committee::PublicKey;
 use ledgerline_ledger::Ranges;
-use ledgerline_ledger::archive::{Account, Catalogued, Proof, Table};
+use ledgerline_ledger::archive::{Account, Catalogued, Name, Proof, Table};
 use ledgerline_messages::directory::{DirectoryPart, FetchDirectory};
 use ledgerline_messages::wire;
 use ledgerline_store::{BatchId, Error, Snapshot, Store};
@@ -56,8 +56,15 @@ impl Seat {
     /// Whether a sharing in some store has a table's directory. That names the ciphertext of its last object, so the keys are the same too.
     /// It is `None` if that cannot be read now.
     pub(crate) fn has_directory_of(&self, store: &Store, id: BatchId, table: &Table) -> Option<bool> {
-        match store.snapshot(&[id]).and_then(|it| it.some_metadata(0, 0..DirectoryIndex::len(&table.directory))) {
-            Ok(bytes) => Some(DirectoryIndex::decode(&table.directory, &bytes).is_some()),
+        // Its pages alone would be the same in a table that was made again under other keys.
+        let has_it = |snapshot: Snapshot| {
+            let bytes = snapshot.some_metadata(0, 0..DirectoryIndex::len(&table.directory))?;
+            let Some(index) = DirectoryIndex::decode(&table.directory, &bytes) else { return Ok(false) };
+            let catalogue = index.catalogue(&snapshot.some_metadata(0, index.catalogue_at()..usize::MAX)?);
+            Ok(catalogue.is_some() && table.last.name != Name::NONE)
+        };
+        match store.snapshot(&[id]).and_then(has_it) {
+            Ok(has_it) => Some(has_it),
             Err(Error::Missing(_) | Error::Damaged(_)) => Some(false),
             Err(_) => None,
         }

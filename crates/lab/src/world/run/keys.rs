@@ -35,11 +35,8 @@ impl Run {
             KeyStep::Await(stage) => self.until(&format!("an object is {stage:?}"), |state| {
                 state.partitions().any(|partition| has_reached(partition, stage)).then_some(())
             }),
-            KeyStep::DenyKeys => {
-                let has_keys =
-                    self.nodes.council.current().state.partitions().any(|it| it.archive().next_generation() > 0);
-                if has_keys { Err(Violation::Crashed("rows were encrypted too soon".into())) } else { Ok(()) }
-            }
+            KeyStep::DenyKeys => self.deny_tables_beyond(0, "rows were encrypted too soon"),
+            KeyStep::DenySetbacks => self.deny_tables_beyond(2, "an object had to be made again"),
             KeyStep::Check => {
                 let mut outcome = Ok(());
                 for _ in 0..TENURES_TO_ERASE {
@@ -51,6 +48,11 @@ impl Run {
                 outcome
             }
         }
+    }
+
+    fn deny_tables_beyond(&self, most: u32, why: &str) -> Result<(), Violation> {
+        let has_more = self.nodes.council.current().state.partitions().any(|it| it.archive().next_generation() > most);
+        if has_more { Err(Violation::Crashed(why.into())) } else { Ok(()) }
     }
 
     /// Waits for each partition's next committee, and gives the stored form of every trip that it can decrypt or has not archived.

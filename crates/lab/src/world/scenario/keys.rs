@@ -31,6 +31,8 @@ pub enum KeyStep {
     Await(KeyStage),
     /// No partition may have made a key yet.
     DenyKeys,
+    /// None may have made more than the two tables of one object.
+    DenySetbacks,
     /// They are put off until all that is due is archived and settled. All the disks together must then yield the trips of the
     /// receipts, once each, and no others.
     Check,
@@ -81,7 +83,7 @@ impl Scenario {
         let archive = |rows, after| Step::Keys(KeyStep::Archive(rows, SECOND * after));
         let (wait, withdraw) = (|stage| Step::Keys(KeyStep::Await(stage)), [Step::Withdraw(0), Step::Settle]);
         let (mut steps, mut then) = (Vec::from(send(0, 7, 0)), Vec::new());
-        match seed % 5 {
+        match seed % 7 {
             // A corrected file is in one object with the withdrawn one.
             0 => steps.extend([withdraw, send(0, 30, 6)].into_iter().flatten().chain([archive(16, 1)])),
             // It is in the next.
@@ -93,11 +95,23 @@ impl Scenario {
             2 => {
                 steps.extend(send(1, 30, 0).into_iter().chain([archive(16, 1), wait(KeyStage::Keyed)]));
                 steps.extend([Step::Pause(3, true), wait(KeyStage::Confirmed), Step::Pause(3, false)]);
+                steps.push(Step::Keys(KeyStep::DenySetbacks));
             }
             // The rows are too young, so a withdrawal of some could still be on its way.
             3 => {
                 steps.extend(send(1, 30, 0).into_iter().chain([archive(16, 150)]));
                 then.push(Step::Keys(KeyStep::DenyKeys));
+            }
+            // The rows are left only in packs.
+            4 => {
+                steps.extend(send(1, 30, 0).into_iter().chain([Step::IndexRows(0), Step::AwaitPacks]));
+                steps.extend([Step::AwaitHandoffs(1), archive(16, 1)].into_iter().chain(withdraw));
+            }
+            // Every signer loses power before it has sent a fragment.
+            5 => {
+                steps.extend(send(1, 30, 0).into_iter().chain([archive(16, 1), wait(KeyStage::Drafted)]));
+                steps.extend((0..4).map(Step::CutPower).chain((0..4).map(Step::Start)));
+                steps.extend([wait(KeyStage::Confirmed), Step::Keys(KeyStep::DenySetbacks)]);
             }
             // The partition is within its window.
             _ => {
