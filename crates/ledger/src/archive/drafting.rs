@@ -32,7 +32,8 @@ impl Partition {
     fn check_draft(&self, Draft { derivation, sealing, from, table }: &Draft) -> Result<(), Rejection> {
         let (archive, derivation, batches) = (&self.archive, &derivation.statement, &table.last.scope.batches);
         let next = (self.tenure, archive.generations, archive.keyed().or(archive.table()).map(|it| it.generation));
-        if (derivation.tenure, table.generation, *from) != next || batches.start != archive.end() {
+        let is_due = archive.spoilt().map_or(batches.start == archive.end(), |spoilt| spoilt.scope.batches == *batches);
+        if (derivation.tenure, table.generation, *from) != next || !is_due {
             return Err(Rejection::Outdated);
         }
         let follows = match archive.keyed() {
@@ -48,11 +49,17 @@ impl Partition {
             }
         };
         let mut catalogue = archive.table().map(|it| it.directory.catalogue.clone()).unwrap_or_default();
-        catalogue.push(table.last.leaf());
+        let has_catalogue = if archive.spoilt().is_some() {
+            table.directory.catalogue.has_shape_of(&catalogue)
+        } else {
+            catalogue.push(table.last.leaf());
+            table.directory.catalogue == catalogue
+        };
         let is_sound = (derivation.batch, derivation.update) == (table.batch(), None)
             && derivation.sources == Ranges::from(batches.clone())
             && derivation.transcript == Draft::transcript(*sealing, *from, table)
-            && (table.directory.format, &table.directory.catalogue) == (DirectoryRoot::FORMAT, &catalogue);
+            && (table.directory.format, table.end) == (DirectoryRoot::FORMAT, batches.end.max(archive.end()))
+            && has_catalogue;
         (follows && is_sound).then_some(()).ok_or(Rejection::Malformed)
     }
 
@@ -82,7 +89,10 @@ impl Partition {
         let draft = draft.cloned().ok_or(Rejection::Outdated)?;
         self.check_confirmation((network, roster), now, attested)?;
         self.archive.setbacks = self.archive.setbacks.saturating_sub(1);
-        self.archive.unretired.push(draft.last.clone());
+        match std::mem::take(&mut self.archive.is_first_spoilt) && !self.archive.unretired.is_empty() {
+            true => self.archive.unretired[0] = draft.last.clone(),
+            false => self.archive.unretired.push(draft.last.clone()),
+        }
         self.archive.table = Some(draft.into());
         self.drop_draft();
         Ok(())

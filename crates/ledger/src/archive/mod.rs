@@ -40,8 +40,10 @@ pub struct Table {
     pub directory: DirectoryRoot,
     /// The length of that, as members store it.
     pub directory_bytes: u64,
-    /// The object that it came with.
+    /// The object that it came with. That is the last of its catalogue, unless it has replaced a spoilt one.
     pub last: Catalogued,
+    /// Its objects have all the batches below this.
+    pub end: u64,
 }
 
 impl Table {
@@ -57,7 +59,7 @@ impl Table {
 
     /// Its objects have all the batches below this.
     pub fn end(&self) -> u64 {
-        self.last.scope.batches.end
+        self.end
     }
 }
 
@@ -75,6 +77,8 @@ pub struct Archive {
     settled: Option<Arc<Table>>,
     /// The confirmed objects that are not retired, the oldest first.
     pub(crate) unretired: Vec<Catalogued>,
+    /// Whether the first of those is to be made again.
+    pub(crate) is_first_spoilt: bool,
 }
 
 impl Archive {
@@ -126,6 +130,11 @@ impl Archive {
     /// The batches below this are in confirmed objects. It goes down if a table is lost before it is settled.
     pub fn end(&self) -> u64 {
         self.table().map_or(self.start, Table::end)
+    }
+
+    /// The object that the committee has found unreadable, or unlike its rows. The next draft takes its place, under a new key.
+    pub fn spoilt(&self) -> Option<&Catalogued> {
+        self.unretired.first().filter(|_| self.is_first_spoilt)
     }
 
     /// The confirmed objects whose batches are still indexed, the oldest first.
@@ -184,6 +193,10 @@ impl Partition {
             archive.table = archive.settled.clone();
             let end = archive.end();
             archive.unretired.retain(|object| object.scope.batches.end <= end);
+            // It may have replaced one that the settled table still has.
+            let keys = archive.table().map_or(0, |table| table.keys);
+            archive.is_first_spoilt =
+                archive.unretired.first().is_some_and(|it| archive.is_first_spoilt || it.key >= keys);
         }
         self.drop_spent_tables();
     }

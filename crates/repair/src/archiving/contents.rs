@@ -3,11 +3,14 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use ledgerline_archive::Listing;
+use ledgerline_archive::cipher::{Ciphertext, Nonce};
 use ledgerline_archive::directory::Directory;
+use ledgerline_archive::{Encrypted, Listing};
+use ledgerline_committee::PublicKey;
 use ledgerline_ledger::archive::Table;
-use ledgerline_ledger::{Event, History, Record};
+use ledgerline_ledger::{Event, History, Position, Record};
 use ledgerline_seat::Seat;
+use ledgerline_sharing::Fp;
 
 use super::TableDue;
 use crate::{blocking, custody_of};
@@ -26,7 +29,9 @@ impl Item {
 }
 
 /// The seat's uploads in an object's batches, in the order of the log. Those that are lost still count their sequence numbers.
-pub(super) async fn list(seat: &Arc<Seat>, due: &TableDue) -> Option<Vec<Item>> {
+///
+/// One that has been erased since a directory gave it a key keeps its tags, which its driver's running hash covers. It has zeros for ciphertext.
+pub(super) async fn list(seat: &Arc<Seat>, due: &TableDue, directory: &Directory) -> Option<Vec<Item>> {
     let (mut tags, mut places) = (HashMap::new(), HashMap::new());
     for pack in due.packs.iter() {
         let papers = seat.fetch_all_papers(&[seat.batch(pack)?]).await?.into_iter().flatten();
@@ -42,19 +47,30 @@ pub(super) async fn list(seat: &Arc<Seat>, due: &TableDue) -> Option<Vec<Item>> 
     for Record { position, event, .. } in records {
         let Event::Saved { batch, .. } = event else { continue };
         for upload in batch.uploads.into_iter().filter(|upload| seat.range.covers(&upload.driver)) {
-            let is_gone = partition.lost.contains(batch.number)
-                || current.state.exclusions().is_erased(seat.tenure.number, &upload.driver, position);
-            let has_trips = !is_gone && !upload.runs.is_empty();
-            let (tags_nonce, tags) = if has_trips { tags.remove(&upload.digest)? } else { Default::default() };
-            let packed = has_trips.then(|| places[&upload.digest]);
-            let (batch, record) = (batch.number, batch.number);
-            items.push(Item {
-                listing: Listing { upload, batch, record, position, tags_nonce, tags, rows: None },
-                packed,
-            });
+            let had_trips = !partition.lost.contains(batch.number) && !upload.runs.is_empty();
+            let is_erased = current.state.exclusions().is_erased(seat.tenure.number, &upload.driver, position);
+            let erased_key = key_of(directory, &upload.driver, position).filter(|_| had_trips && is_erased);
+            let has_trips = had_trips && !is_erased;
+            let has_tags = has_trips || erased_key.is_some();
+            let (tags_nonce, tags) = if has_tags { tags.remove(&upload.digest)? } else { Default::default() };
+            let (batch, record, packed) = (batch.number, batch.number, has_trips.then(|| places[&upload.digest]));
+            let listing = Listing { upload, batch, record, position, tags_nonce, tags, rows: None };
+            let mut item = Item { listing, packed };
+            item.listing.rows = erased_key.map(|key| zeros(key, item.rows() * seat.format.pack().bits.len()));
+            items.push(item);
         }
     }
     Some(items)
+}
+
+/// The key that covers a driver's upload, if any does.
+pub(super) fn key_of(directory: &Directory, driver: &PublicKey, saved: Position) -> Option<u64> {
+    Some(directory.drivers.get(driver)?.keys.iter().find(|it| it.positions.contains(&saved))?.key)
+}
+
+fn zeros(key: u64, len: usize) -> Encrypted {
+    let (nonce, key_check) = (Nonce(Default::default()), Fp::default());
+    Encrypted { key, ciphertext: Ciphertext { nonce, key_check, elements: vec![Fp::default(); len] } }
 }
 
 /// Those that went with a total loss are gone.

@@ -30,8 +30,8 @@ impl TableDue {
     pub fn next(seat: &Seat, current: &Snapshot, partition: &Partition) -> Option<Self> {
         let (state, archive) = (&current.state, partition.archive());
         (partition.tenure == seat.tenure.number && state.may_draft(partition)).then_some(())?;
-        let (batches, withdrawals) = match archive.keyed() {
-            Some(keyed) => (keyed.last.scope.batches.clone(), 0),
+        let (batches, withdrawals) = match archive.keyed().map(|it| &it.last).or(archive.spoilt()) {
+            Some(object) => (object.scope.batches.clone(), 0),
             None => {
                 let (batches, index) = (next_object(seat, current, partition)?, seat.index());
                 let saved_by_ms = current.tip.moment.unix_ms().checked_sub(state.archiving()?.after_ms)?;
@@ -44,7 +44,7 @@ impl TableDue {
         let packs = Ranges::from_iter(groups.map(|(group, _)| Derived::pack(group).number()));
         let serving = state.roster().serving(&partition.committee);
         let is_held = |pack| partition.holders_of(pack).among(serving).count() >= partition.committee.quorum();
-        let are_held = packs.iter().all(is_held);
+        let are_held = packs.iter().all(is_held) && !partition.ungrouped().meets(&batches.clone().into());
         are_held.then(|| Self {
             generation: archive.next_generation(),
             from: archive.keyed().or(archive.table()).cloned(),

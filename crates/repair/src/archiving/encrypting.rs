@@ -12,7 +12,7 @@ use ledgerline_archive::directory::Directory;
 use ledgerline_archive::{Encrypted, Object};
 use ledgerline_committee::{Context, Halt};
 use ledgerline_ledger::Ranges;
-use ledgerline_ledger::archive::{Catalogued, Table};
+use ledgerline_ledger::archive::{Catalogued, Name, Table};
 use ledgerline_seat::Seat;
 use ledgerline_sharing::{Digest, Fp, Shares};
 use ledgerline_store::{BatchId, Error};
@@ -61,8 +61,8 @@ impl Part {
 
 impl Encrypting {
     pub(super) async fn prepare(seat: &Arc<Seat>, due: &TableDue) -> Option<Self> {
-        let (keyed, items) = (due.from.clone()?, contents::list(seat, due).await?);
-        let directory = contents::directory(seat, Some(&keyed)).await?;
+        let (keyed, directory) = (due.from.clone()?, contents::directory(seat, due.from.as_ref()).await?);
+        let items = contents::list(seat, due, &directory).await?;
         let (seat, due) = (seat.clone(), due.clone());
         blocking(move || Self::new(&seat, due, (keyed, &directory), items)).await
     }
@@ -70,8 +70,7 @@ impl Encrypting {
     fn new(seat: &Seat, due: TableDue, (keyed, directory): (Table, &Directory), items: Vec<Item>) -> Option<Self> {
         let committee = (seat.node.network().id(), due.era, seat.tenure.partition, seat.tenure.number);
         let cipher = |(at, Item { listing, .. }): (usize, &Item)| {
-            let keys = &directory.drivers.get(&listing.upload.driver)?.keys;
-            let key = keys.iter().find(|it| it.positions.contains(&listing.position))?.key;
+            let key = contents::key_of(directory, &listing.upload.driver, listing.position)?;
             Some((at, (key, Nonce::of(&(committee, listing.upload.digest)))))
         };
         let ciphers = items.iter().enumerate().filter(|it| it.1.packed.is_some()).map(cipher).collect::<Option<_>>()?;
@@ -146,7 +145,7 @@ impl Encrypting {
             let last = Catalogued { name: object.header().name(), ..self.keyed.last.clone() };
             drop(object);
             let mut directory = seat.read_directory(&self.keyed).ok()?;
-            *directory.catalogue.last_mut()? = last.clone();
+            *directory.catalogue.iter_mut().rfind(|it| it.name == Name::NONE)? = last.clone();
             Some(Outline::new(&self.due, self.keyed.keys, &directory, last))
         };
         if let Some(outline) = self.outline.get().is_none().then(build).flatten() {

@@ -25,8 +25,8 @@ pub(crate) struct Keying {
 
 impl Keying {
     pub(super) async fn prepare(seat: &Arc<Seat>, due: &TableDue) -> Option<Self> {
-        let items = contents::list(seat, due).await?;
         let directory = contents::directory(seat, due.from.as_ref()).await?;
+        let items = contents::list(seat, due, &directory).await?;
         let (seat, due) = (seat.clone(), due.clone());
         blocking(move || Self::new(&seat, &due, directory, &items)).await
     }
@@ -47,8 +47,17 @@ impl Keying {
             rows: items.iter().map(|it| it.rows() as u64).sum(),
             key,
         };
-        directory.add(object.clone(), items.iter().map(|it| &it.listing)).ok()?;
-        let keys = assign(&mut directory, exclusions, &stays, items);
+        let keys = match directory.catalogue.iter_mut().find(|it| it.scope.batches == due.batches) {
+            // Its drivers keep their accounts and their keys.
+            Some(spoilt) => {
+                *spoilt = object.clone();
+                key + 1
+            }
+            None => {
+                directory.add(object.clone(), items.iter().map(|it| &it.listing)).ok()?;
+                assign(&mut directory, exclusions, &stays, items)
+            }
+        };
         let reads = due.from.iter().map(|it| it.number()).collect();
         Some(Self { outline: Outline::new(due, keys, &directory, object), reads, stays })
     }

@@ -44,7 +44,8 @@ impl Outline {
     fn new(due: &TableDue, keys: u64, directory: &Directory, last: Catalogued) -> Arc<Self> {
         let (root, bytes) = directory.encode();
         let directory_bytes = bytes.len() as u64;
-        let table = Table { generation: due.generation, keys, directory: root, directory_bytes, last };
+        let end = due.from.as_ref().map_or(0, Table::end).max(due.batches.end);
+        let table = Table { generation: due.generation, keys, directory: root, directory_bytes, last, end };
         Arc::new(Self { from: due.from.as_ref().map(|it| it.generation), table, directory: bytes.into() })
     }
 }

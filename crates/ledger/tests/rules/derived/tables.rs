@@ -23,7 +23,7 @@ impl Log {
         let last = Catalogued { name, scope, positions, rows: 16, key };
         let directory =
             DirectoryRoot::new(Accumulator::default(), &[archive.unretired(), std::slice::from_ref(&last)].concat());
-        Table { generation: archive.next_generation(), keys: key + 3, directory, directory_bytes: 99, last }
+        Table { generation: archive.next_generation(), keys: key + 3, directory, directory_bytes: 99, last, end }
     }
 
     fn draft_of(&self, table: Table, seats: &[u8]) -> Draft {
