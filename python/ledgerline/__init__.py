@@ -8,6 +8,7 @@
 from ._native import Refused
 from .connection import Connection, Held, Job, connect
 from .results import Fit, Result, Table
+from .series import Series
 from .study import Study
 
-__all__ = ["Connection", "Fit", "Held", "Job", "Refused", "Result", "Study", "Table", "connect"]
+__all__ = ["Connection", "Fit", "Held", "Job", "Refused", "Result", "Series", "Study", "Table", "connect"]

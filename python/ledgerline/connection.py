@@ -8,6 +8,7 @@ import warnings
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, field
+from functools import partial
 from importlib.util import find_spec
 from os import PathLike
 from pathlib import Path
@@ -15,6 +16,7 @@ from typing import Any, Literal, cast
 
 from ._native import Session, read_study
 from .results import Fit, Table
+from .series import Series
 from .study import Study
 
 #: Seconds to wait for the log, and for an answer.
@@ -95,8 +97,14 @@ class Connection:
         progress: Progress | None = None,
     ) -> Study:
         """Answers all the questions of a TOML file, with one review and on one version."""
-        job = self._ask(_study(file), version, without_lost, timeout)
+        if "every" in (question := _study(file))["heading"]:
+            raise ValueError("a standing study has no one answer; send it with `submit_study`, and read it with `series`")
+        job = self._ask(question, version, without_lost, timeout)
         return cast(Study, job.result(timeout=timeout, progress=progress))
+
+    def series(self, job: str, *, timeout: float = ANSWER_PATIENCE) -> Series:
+        """The runs so far of anybody's standing study, by its job's `id`."""
+        return _series(self._session, json.loads(self._session.series(job, timeout)))
 
     def submit(self, sql: str, *, version: Version = None, without_lost: bool = False) -> Job:
         """Starts a query, and waits only until no decree can drop it. It waits for no review."""
@@ -145,7 +153,10 @@ class Connection:
         position = self._position(version)
         # However short the wait for its answer, a question gets the time to reach the log.
         timeout = max(timeout, PATIENCE)
-        return Job(self._session.ask(json.dumps(question), position, without_lost, timeout), question, True, position, self._session)
+        heading = question.pop("heading", {})
+        job = self._session.ask((json.dumps(question), json.dumps(heading)), position, without_lost, timeout)
+        # The log has the ranges and the dates that a heading has come to.
+        return self.job(job) if heading else Job(job, question, True, position, self._session)
 
     def _position(self, version: Version) -> int | None:
         if isinstance(version, str) and version != "last":
@@ -170,9 +181,10 @@ class Job:
         found = self._session.interim(self.id, timeout)
         return None if found is None else cast(Table | Fit, self._read(found))
 
-    def result(self, *, timeout: float = ANSWER_PATIENCE, progress: Progress | None = None, interim: Interim | None = None) -> Table | Fit | Study:
+    def result(self, *, timeout: float = ANSWER_PATIENCE, progress: Progress | None = None, interim: Interim | None = None) -> Table | Fit | Study | Series:
         """Waits for the answer. Raises `Refused` if there is none, and `TimeoutError` if it is late.
 
+        For a standing study it waits only for the review, and gives the series so far.
         While the job is held it warns with `Held`, which says why, and goes on waiting.
         Any interim answer is passed to `interim`, or else printed if somebody is watching.
         If its trips are out of reach for long, the connection that asked cancels it and refuses. Any other just waits.
@@ -189,14 +201,10 @@ class Job:
                 found = self._session.answer(self.id, progress or bar, held, meanwhile if interim or _is_watched() else None, timeout)
             except TimeoutError as late:
                 raise TimeoutError(f"{late}: job {self.id} goes on, and `jobs()` has it") from None
-        return self._read(found)
+        return _series(self._session, json.loads(found)) if "every" in self.question else self._read(found)
 
     def _read(self, text: str) -> Table | Fit | Study:
-        found = json.loads(text)
-        kind = Study if "study" in self.question else Table if "sql" in self.question else Fit
-        result = kind(found["job"], found["version"], self.question, json.loads(found["answer"]), _Exhibit(found["job"], self._session.folder, self._session))
-        result._note(found)
-        return result
+        return _result(self._session, self.question, json.loads(text))
 
     def cancel(self) -> None:
         """Gives it up. Raises `Refused` if it has ended otherwise, and `TimeoutError` until no decree can undo that."""
@@ -218,12 +226,24 @@ class _Exhibit:
         return _Exhibit, (self.job, self.folder)
 
 
+def _result(session: Session, question: dict[str, Any], found: dict[str, Any]) -> Table | Fit | Study:
+    kind = Study if "study" in question else Table if "sql" in question else Fit
+    result = kind(found["job"], found["version"], question, json.loads(found["answer"]), _Exhibit(found["job"], session.folder, session))
+    result._note(found)
+    return result
+
+
+def _series(session: Session, found: dict[str, Any]) -> Series:
+    return Series(found, partial(_result, session))
+
+
 def _regression(formula: str, where: str | None, errors: str) -> dict[str, Any]:
     return {"regression": {"formula": formula, "filter": where, "errors": errors}}
 
 
 def _study(file: str | PathLike[str]) -> dict[str, Any]:
-    return cast(dict[str, Any], json.loads(read_study(Path(file).read_text(encoding="utf-8"))))
+    study, heading = json.loads(read_study(Path(file).read_text(encoding="utf-8")))
+    return {**study, "heading": heading}
 
 
 def _is_watched() -> bool:

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Callable
-from datetime import UTC, datetime
+from datetime import UTC, date, datetime
 from fractions import Fraction
 from math import erfc, isnan, nan, sqrt
 from os import PathLike
@@ -40,12 +40,21 @@ class Result:
         self.interim = False
         #: The trips that a study leaves out, as a condition in SQL. Without reviewers there are none.
         self.held_out: str | None = None
+        #: A study's share of the drivers, such as "1/16", if it takes a sample; and the first and last of that sample's ranges.
+        self.sample: str | None = None
+        self.ranges: tuple[int, ...] | None = None
+        #: The first and the last day on which its trips were saved, if it names any.
+        self.saved: tuple[date, ...] | None = None
         #: For a table or a fit, what the command prints under it: what is withheld and why, and which trips are left out.
         self.notes: list[str] = []
         self._exhibit = exhibit
 
     def _note(self, found: dict[str, Any]) -> None:
         self.excluded, self.since, self.interim = found["excluded"], found["since"], found["interim"]
+        if "sample" in found:
+            self.sample, self.ranges = found["sample"], tuple(found["ranges"])
+        if "saved" in found:
+            self.saved = tuple(map(date.fromisoformat, found["saved"]))
         if "saved_by_ms" in found:
             self.saved_by = datetime.fromtimestamp(found["saved_by_ms"] / 1000, UTC)
 

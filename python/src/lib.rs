@@ -8,10 +8,10 @@ use std::time::Duration;
 
 use ledgerline_client::files::FileError;
 use ledgerline_client::home::Home;
-use ledgerline_client::{Caveats, Client, Headway, Interim, Listed, Standing, lock, printed_table};
+use ledgerline_client::{Caveats, Client, Headway, Interim, Listed, Run, SeriesSoFar, Standing, lock, printed_table};
 use ledgerline_committee::SigningKey;
 use ledgerline_ledger::{JobId, Position};
-use ledgerline_query::{Answer, Question};
+use ledgerline_query::{Answer, StudyFile};
 use ledgerline_sharing::Digest;
 use pyo3::exceptions::{PyException, PyRuntimeError, PyTimeoutError, PyValueError};
 use pyo3::prelude::*;
@@ -81,17 +81,20 @@ impl Session {
         Ok(self.wait(py, seconds, self.client.format(version.map(Position)), || Ok(()))?.schema().cities().into())
     }
 
-    /// Puts a question in the log, and returns its job.
+    /// Puts a question in the log, and returns its job. Only a study has anything in its heading.
     fn ask(
         &self,
         py: Python<'_>,
-        question: &str,
+        asked: (String, String),
         version: Option<u64>,
         without_lost: bool,
         seconds: f64,
     ) -> PyResult<String> {
         let scope = ledgerline_client::Scope { version: version.map(Position), without_lost };
-        let (question, sent) = (serde_json::from_str(question).map_err(bad_input)?, OnceLock::new());
+        let (study, heading) = (serde_json::from_str(&asked.0), serde_json::from_str(&asked.1));
+        let file = StudyFile { study: study.map_err(bad_input)?, heading: heading.map_err(bad_input)? };
+        let (question, sent) =
+            (self.wait(py, seconds, self.client.framed(file), || Ok(()))?.map_err(bad_input)?, OnceLock::new());
         let asking = self.client.ask_from(&self.home, &self.key, question, scope, |job| _ = sent.set(job));
         let job = match (self.wait(py, seconds, asking, || Ok(())), sent.get()) {
             (Err(late), Some(job)) if late.is_instance_of::<PyTimeoutError>(py) => {
@@ -136,6 +139,10 @@ impl Session {
         let answering = async {
             let Listed { question, is_interim, .. } =
                 client.job(job).await.ok_or_else(|| bad_input("no job has this name"))?;
+            if question.frame().is_some_and(|frame| frame.schedule().is_some()) {
+                client.until_standing(job).await.map_err(refused)?;
+                return series(client, job).await;
+            }
             let version = client.admission(job).await.map_err(refused)?;
             let note = |headway| {
                 if let Headway::Running { done, left } = headway {
@@ -175,6 +182,11 @@ impl Session {
             interim.iter().zip(interims.try_iter()).try_for_each(|(tell, found)| tell.call1((found,)).map(drop))?;
             report.call1(*headway.borrow()).map(drop)
         })?
+    }
+
+    /// A standing study's runs so far.
+    fn series(&self, py: Python<'_>, job: &str, seconds: f64) -> PyResult<String> {
+        self.wait(py, seconds, series(&self.client, parse(job)?), || Ok(()))?
     }
 
     fn cancel(&self, py: Python<'_>, job: &str, seconds: f64) -> PyResult<()> {
@@ -235,6 +247,17 @@ impl Session {
     }
 }
 
+async fn series(client: &Client, job: JobId) -> PyResult<String> {
+    let unknown = || bad_input("this job is no standing study that has been approved");
+    let SeriesSoFar { question, runs, prospect } = client.series(job).await.ok_or_else(unknown)?;
+    let run = |Run { job, question, answer }: Run| match answer {
+        Ok((answer, caveats)) => json!({"question": question, "found": found(job, &caveats, &answer)}),
+        Err(why) => json!({"question": question, "refused": why.to_string()}),
+    };
+    let runs = Vec::from_iter(runs.into_iter().map(run));
+    Ok(json!({"job": job.to_string(), "question": question, "runs": runs, "prospect": prospect}).to_string())
+}
+
 /// Those of a `Job`.
 fn fields(job: Listed) -> serde_json::Value {
     let (is_open, version) = (matches!(job.standing, Standing::Open(_)), job.named.map(|it| it.0));
@@ -283,10 +306,11 @@ fn refused(why: impl ToString) -> PyErr {
     Refused::new_err(why.to_string())
 }
 
-/// The question that a study's file asks.
+/// The question that a study's file asks, and its heading.
 #[pyfunction]
 fn read_study(text: &str) -> PyResult<String> {
-    Ok(json!(Question::study_from_toml(text).map_err(bad_input)?).to_string())
+    let StudyFile { study, heading } = StudyFile::from_toml(text).map_err(bad_input)?;
+    Ok(json!([study, heading]).to_string())
 }
 
 #[pymodule]

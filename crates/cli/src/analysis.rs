@@ -12,7 +12,8 @@ use ledgerline_client::{
 use ledgerline_committee::SigningKey;
 use ledgerline_ledger::{JobId, Position, Rejection, Stage};
 use ledgerline_query::{
-    Answer, Class, Fit, NamedAnswer, Plan, Question, Refusal, Rounded, Rows, StandardErrors, StudyAnswer,
+    Answer, Class, Fit, Heading, NamedAnswer, Plan, Question, Refusal, Rounded, Rows, StandardErrors, StudyAnswer,
+    StudyFile,
 };
 use ledgerline_sharing::Digest;
 use serde_json::json;
@@ -190,8 +191,10 @@ impl Rejoin {
             };
             let Listed { question, is_interim, .. } =
                 client.rejoin(&home, self.job).await.map_err(untaken)?.ok_or_else(unknown)?;
-            let awaited = Awaited { question: &question, is_interim };
-            follow(&client, None, self.job, Some(awaited), output).await.map_err(|why| refuse(why, &question, output))
+            let awaited = Awaited { is_interim };
+            follow(&client, None, (self.job, &question), Some(awaited), output)
+                .await
+                .map_err(|why| refuse(why, &question, output))
         };
         finish(options, &home, &client, Sent::Request(self.job), options.within(PATIENCE, "", work).await).await
     }
@@ -199,6 +202,17 @@ impl Rejoin {
 
 impl Asking {
     pub(crate) async fn ask(&self, options: &Options, home: &Home, question: Question) -> anyhow::Result<()> {
+        self.ask_under(options, home, Heading::default(), question).await
+    }
+
+    /// Only a study may have a heading.
+    pub(crate) async fn ask_under(
+        &self,
+        options: &Options,
+        home: &Home,
+        heading: Heading,
+        question: Question,
+    ) -> anyhow::Result<()> {
         let (output, key) = (options.output(), home.key("analyst")?);
         let (client, sent) = (home.client(&key), Cell::new(Sent::Nothing));
         let work = async {
@@ -206,6 +220,8 @@ impl Asking {
                 Some(named) => Some(named.position(&client, output).await?),
                 None => None,
             };
+            let framed = client.framed(StudyFile { heading, study: question.clone() }).await;
+            let question = framed.map_err(|why| refuse(why.into(), &question, output))?;
             // A mistake in the question is told before anything else is waited for.
             let (latest, format) = (client.format(None).await, client.format(version).await);
             let planned =
@@ -270,8 +286,8 @@ impl Asking {
         loop {
             let scope = Scope { version, without_lost: self.without_lost };
             let job = client.ask_from(home, key, question.clone(), scope, |job| sent.set(Sent::Request(job))).await?;
-            let awaited = (!self.detach).then_some(Awaited { question: &question, is_interim: false });
-            let Err(why) = follow(client, Some(key), job, awaited, output).await else {
+            let awaited = (!self.detach).then_some(Awaited { is_interim: false });
+            let Err(why) = follow(client, Some(key), (job, &question), awaited, output).await else {
                 return Ok(());
             };
             question = self.thin.and_then(|remedy| remedy.reworded(&why)).ok_or(why)?;
@@ -328,8 +344,7 @@ async fn give_up(client: &Client, key: &SigningKey, sent: &Cell<Sent>, why: &Hol
 
 /// A job whose answer is waited for.
 #[derive(Clone, Copy)]
-struct Awaited<'a> {
-    question: &'a Question,
+struct Awaited {
     is_interim: bool,
 }
 
@@ -337,13 +352,13 @@ struct Awaited<'a> {
 async fn follow(
     client: &Client,
     analyst: Option<&SigningKey>,
-    job: JobId,
-    awaited: Option<Awaited<'_>>,
+    (job, question): (JobId, &Question),
+    awaited: Option<Awaited>,
     output: Output,
 ) -> Result<(), Refused> {
     let told = Notify::new();
     let interim = async {
-        if let Some(Awaited { question, .. }) = awaited
+        if awaited.is_some()
             && let Some(Interim { job, caveats, saved_by_ms, answer }) = client.interim(analyst, job).await
         {
             // Scripts take their job's name from the first line.
@@ -359,7 +374,7 @@ async fn follow(
         std::future::pending().await
     };
     tokio::select! {
-        ended = follow_fresh(client, job, awaited, &told, output) => ended,
+        ended = follow_fresh(client, (job, question), awaited, &told, output) => ended,
         never = interim => never,
     }
 }
@@ -367,11 +382,12 @@ async fn follow(
 /// Reports why a job is held, its admission and then, if it is awaited, its answer. `told` hears of each but the last.
 async fn follow_fresh(
     client: &Client,
-    job: JobId,
-    awaited: Option<Awaited<'_>>,
+    (job, question): (JobId, &Question),
+    awaited: Option<Awaited>,
     told: &Notify,
     output: Output,
 ) -> Result<(), Refused> {
+    let stands = question.frame().is_some_and(|frame| frame.schedule().is_some());
     let held = |reason: String| {
         output.record(&json!({"event": "held", "job": job.to_string(), "reason": reason}));
         output.say(format!("Job {job} is held: {}.", plain(&reason)));
@@ -380,9 +396,16 @@ async fn follow_fresh(
         }
         told.notify_one();
     };
+    let released = async {
+        if stands { client.until_standing(job).await.map(|()| None) } else { client.admission(job).await.map(Some) }
+    };
     let version = tokio::select! {
-        admitted = client.admission(job) => admitted?,
+        released = released => released?,
         never = client.report_holds(job, held) => match never {},
+    };
+    let Some(version) = version else {
+        crate::series::announce(client, job, output);
+        return Ok(());
     };
     let Caveats { since, excluded, .. } = client.caveats(job, version);
     output.record(&json!({"event": "admitted", "job": job.to_string(), "version": version.0, "since": since, "excluded": excluded}));
@@ -393,7 +416,7 @@ async fn follow_fresh(
         ));
     }
     told.notify_one();
-    let Some(Awaited { question, is_interim }) = awaited else { return Ok(()) };
+    let Some(Awaited { is_interim }) = awaited else { return Ok(()) };
     let mut waiting = Waiting::new(output, job);
     let (answer, caveats) = client.answer_on(job, version, question, move |headway| waiting.show(headway)).await?;
     let earlier = client.earlier(question, version, &answer).await;

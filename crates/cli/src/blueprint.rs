@@ -68,6 +68,10 @@ pub struct Blueprint {
     // groups; that gain was not measured. Use 0 only with made-up trips. See journal/bugs/D1-editions.md.
     #[arg(long, default_value_t = 2)]
     pub reviewers: u32,
+    /// Keep a quarter of the drivers for samples, for good, so that studies of the past need no newcomers. Other approved jobs and
+    /// the sums test then need a third more drivers, so it suits a pool of thousands
+    #[arg(long, num_args = 0..=1, require_equals = true, default_missing_value = "true", value_name = "BOOL")]
+    pub reserve: Option<bool>,
     /// How many of the nodes serve browsers
     // None by default. Gateways let the pages reach a local network, a gain that was not measured. Each opens another
     // port, which the commands do not need. Ask for some to try the pages. See journal/what-a-browser-believes.md.
@@ -110,7 +114,7 @@ impl Blueprint {
             reviewers: self.reviewers,
             founding_nodes: self.nodes,
             partition_rows: self.partition_rows,
-            options: Options { archiving: self.archiving() },
+            options: Options { archiving: self.archiving(), reserves: self.reserve.unwrap_or(false) },
         }
     }
 }

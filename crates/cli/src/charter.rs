@@ -24,6 +24,11 @@ use serde_json::json;
 use crate::plan::safe_committee;
 use crate::{Blueprint, Failure, Home, Output};
 
+/// Whether a draft reserves drivers for samples, unless `--reserve=false` declines.
+// Off. With samples the past can be studied about a hundred times a year, and not once. It is off since it cannot be undone, and only
+// their author has attacked their rules. Turn it on once somebody else has failed to read a trip. See journal/samples.md.
+const DRAFTS_RESERVE: bool = false;
+
 #[derive(Subcommand)]
 pub enum Command {
     /// Put the groups' and the founders' public keys together. Each founder then runs `ledgerline node found`
@@ -52,6 +57,7 @@ impl Command {
     pub fn run(self, output: Output) -> anyhow::Result<()> {
         match self {
             Self::Draft { draft: path, groups, enrolment, founders, mut plan } => {
+                plan.reserve.get_or_insert(DRAFTS_RESERVE);
                 if plan.committee.is_none() {
                     plan.committee = Some(default_committee(&plan, founders.len())?);
                 }
@@ -96,6 +102,7 @@ fn show(charter: &Charter, network: Option<String>, output: Output) {
     output.record(&json!({
         "network": network, "groups": groups, "enrolment": charter.enrolment.to_string(), "founders": founders,
         "cities": cities, "spare_cities": charter.schema.spare(), "platforms": platforms, "committee": parameters.committee_size,
+        "reserves_drivers": parameters.options.reserves,
         "archives": parameters.options.archiving.is_some(),
     }));
     output.say(format!("Network: {}", network.as_deref().unwrap_or("(a draft has no name yet)")));
@@ -138,13 +145,19 @@ fn rules(parameters: Parameters) -> String {
         ),
         false => "There are no editions, so answers can be subtracted from one another down to single trips.".into(),
     };
+    let reserve = match options.reserves {
+        true => {
+            "A quarter of the drivers are reserved for samples. Only those and the standard rates count them as new."
+        }
+        false => "No drivers are reserved for samples, so each approved job uses up all uploads before it.",
+    };
     let archive = options.archiving.map_or_else(|| "Old rows are not archived.".into(), describe_archiving);
     format!(
         "Committees have {committee_size} seats, of which {t} may lie. The first are drawn when {founding_nodes} nodes have joined.\n\
          They are drawn again every {epoch}. A node may be away for {grace} before it counts as absent.\n\
          A partition takes uploads until it has {partition_rows} rows. {archive}\n\
          A published figure needs {min_drivers} drivers, and {version_gap} must contribute between two versions.\n\
-         Member groups that must approve a question that is not standard: {reviewers}.\n{editions}"
+         Member groups that must approve a question that is not standard: {reviewers}.\n{editions}\n{reserve}"
     )
 }
 

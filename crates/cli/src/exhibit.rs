@@ -45,7 +45,9 @@ impl Export {
     pub async fn run(self, options: &Options) -> anyhow::Result<()> {
         let (client, output, job) = (options.home()?.client(&anonymous()), options.output(), self.job);
         let fetching = async {
-            client.ready().await;
+            if client.ready().await.state.series(&job).is_some() {
+                return Some(Err(Refused::Stands));
+            }
             let bytes = client.exhibit(job).await?;
             let listed = client.jobs(1, |listed| listed.id == job).await.pop()?;
             let refusal = client.refusal(&listed, None).await.filter(|why| !matches!(why, Refused::InPart(_)));
@@ -53,9 +55,13 @@ impl Export {
         };
         let awaited = "the job has not ended, no node can be reached, or its answer takes longer to work out";
         let fetched = options.within(PATIENCE, awaited, fetching).await?;
-        let bytes = fetched
-            .ok_or_else(|| Failure::BadInput(format!("the log has no answer for {job}")))?
-            .map_err(|why| Failure::Refused(format!("job {job} was refused: {}", plain(&why.to_string()))))?;
+        let bytes =
+            fetched.ok_or_else(|| Failure::BadInput(format!("the log has no answer for {job}")))?.map_err(|why| {
+                match why {
+                    Refused::Stands => Failure::bad_input(why),
+                    why => Failure::Refused(format!("job {job} was refused: {}", plain(&why.to_string()))),
+                }
+            })?;
         files::replace(&self.out, &bytes)?;
         options.home()?.remember(&client);
         output.record(&json!({"event": "exported", "job": job.to_string(), "bytes": bytes.len()}));

@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use futures::future::OptionFuture;
 use indicatif::{DecimalBytes, HumanCount};
-use ledgerline_client::{Client, Futile, Listed, Outlook, Refused, Standing, UsesUp, explanation};
+use ledgerline_client::{Client, Futile, Listed, Outlook, Refused, Sampled, Standing, UsesUp, explanation, spending};
 use ledgerline_engine::{Estimate, Job, Link, Pool, Terms};
 use ledgerline_ledger::{Answer, Extent, Position, Rejection, State};
-use ledgerline_query::{Analysis, Plan, Question, Refusal};
+use ledgerline_query::{Plan, Question, Refusal};
 use ledgerline_sharing::Digest;
 use serde_json::json;
 
@@ -43,8 +43,9 @@ pub(crate) async fn explain(
         estimate.seconds * pace.unwrap_or(1.0),
         [estimate.products, estimate.masks, estimate.bytes].map(|it| it as u64),
     );
-    let (outlook, uses_up) = (outlook(client, job.plan()), UsesUp::of(client.network(), state, job.plan()));
-    let futile = Futile::check(client.network(), state, job.plan()).err().map(|why| why.to_string());
+    let (outlook, uses_up) =
+        (Outlook::of(client.network(), &current, job.plan()), UsesUp::of(client.network(), state, job.plan()));
+    let futile = Futile::check(client.network(), &current, job.plan()).err().map(|why| why.to_string());
     let unpacking = unpacking.seconds * pace.unwrap_or(1.0);
     output.record(&json!({
         "event": "explained",
@@ -63,11 +64,13 @@ pub(crate) async fn explain(
         "stock": {"masks": masks},
         "wait_seconds": seconds,
         "uses_up": uses_up,
+        "frame": question.frame(),
+        "sampled": question.frame().and_then(|frame| Sampled::of(client.network(), &current, frame)),
         "questions": outlook,
         "futile": futile,
     }));
     lines.iter().for_each(|line| output.say(plain(line)));
-    uses_up.iter().for_each(|it| output.say(it));
+    spending(client.network(), &current, job.plan(), true).iter().for_each(|it| output.say(it));
     output.say(format!(
         "It makes {} over {} rows, with about {} products and {} of traffic. It uses {} masks; \
          what the stock lacks is made on the way.",
@@ -176,12 +179,6 @@ async fn pace(client: &Client, state: &State) -> Option<f64> {
     let precedents = client.jobs(PRECEDENTS, |_| true).await.into_iter().filter_map(took);
     let (real, estimated) = precedents.reduce(|a, b| (a.0 + b.0, a.1 + b.1))?;
     Some((real / estimated).clamp(CORRECTION[0], CORRECTION[1]))
-}
-
-/// The guess at what each question would show, if the plan is a study's.
-fn outlook(client: &Client, plan: &Plan) -> Vec<Outlook> {
-    let Analysis::Study(study) = plan.analysis() else { return Vec::new() };
-    Outlook::of(client.network(), &client.replica().current().state, study)
 }
 
 fn show_outlook(outlook: &[Outlook], output: Output) {

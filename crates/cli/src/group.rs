@@ -56,6 +56,11 @@ enum Act {
         #[arg(value_parser = parse_job)]
         job: JobId,
     },
+    /// End a standing study that this group signed for. Its runs so far stay
+    Stop {
+        #[arg(value_parser = parse_job)]
+        job: JobId,
+    },
     /// Withdraw this group's vouch for good. A node then hands over its shares; an analyst's jobs end
     Revoke {
         /// The node's id, or the analyst's key
@@ -99,6 +104,8 @@ enum Act {
         archive_after: Option<std::time::Duration>,
         petition: PathBuf,
     },
+    /// Sign for keeping a quarter of the drivers for samples, for good, likewise. Read docs/how-to/studies.md first
+    Reserve { petition: PathBuf },
     /// Sign for switching the network to the next rules, likewise. It switches once enough nodes have their program
     Upgrade {
         /// Switch at this time instead, whoever is ready: in UTC, as 2027-03-01T04:00:00Z. A network of the first release needs one
@@ -165,6 +172,8 @@ impl Command {
                     poster.admit_analyst(&own, analyst).await.map(|()| "The analyst may now ask questions.".into())
                 }
                 Act::Approve { job } => review::approve(&poster, &own, job, output).await,
+                Act::Stop { job } => review::stop(&poster, &own, job).await,
+                Act::Reserve { petition } => sign(&poster, &own, Resolution::Reserve, &petition, output).await,
                 Act::Revoke { subject } => revoke(&poster, &own, subject).await,
                 Act::Admit { group, petition } => {
                     sign(&poster, &own, Resolution::Admit(group), &petition, output).await

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use clap::Args;
 use ledgerline_client::{Listed, Listing, Refused, Standing};
-use ledgerline_ledger::{JobId, Position, Rejection, Routine, Stage};
+use ledgerline_ledger::{Abort, JobId, Position, Rejection, Routine, Stage};
 use ledgerline_query::{NamedQuestion, Question, Refusal};
 use serde_json::json;
 use tokio::time::{Instant, timeout, timeout_at};
@@ -156,9 +156,11 @@ pub(crate) fn words(question: &Question) -> String {
             let filter = filter.as_ref().map(|filter| format!(", where {filter}")).unwrap_or_default();
             format!("{}, with {}", plain(&format!("{formula}{filter}")), kind_of(*errors))
         }
-        Question::Study(questions) => {
+        Question::Study(questions) | Question::Framed(questions, _) => {
             let line = |it: &NamedQuestion| format!("\n    {}: {}", plain(&it.name), words(&it.question));
-            format!("A study:{}", String::from_iter(questions.iter().map(line)))
+            let frame =
+                question.frame().into_iter().flat_map(|it| it.description()).map(|line| format!("\n    {line}"));
+            format!("A study:{}{}", String::from_iter(frame), String::from_iter(questions.iter().map(line)))
         }
     }
 }
@@ -167,6 +169,8 @@ fn describe(standing: &Standing, refusal: Option<Refused>) -> (&'static str, Opt
     match standing {
         Standing::Open(Stage::Held) => ("held", None, Some("it waits for review".into())),
         Standing::Open(Stage::Waiting) => ("waiting", None, Some("it waits for new trips, or for an edition".into())),
+        Standing::Open(Stage::Standing) => ("standing", None, Some("`ledgerline series` shows its runs".into())),
+        Standing::Aborted(_, Abort::LastRun) => ("done", None, Some("`ledgerline series` shows its runs".into())),
         Standing::Open(Stage::Queued(version)) => ("queued", Some(version.position), None),
         Standing::Open(Stage::Running { version, .. }) => ("running", Some(version.position), None),
         Standing::Answered { version, .. } => match refusal {

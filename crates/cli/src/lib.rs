@@ -26,6 +26,7 @@ mod progress;
 mod recheck;
 mod recover;
 mod review;
+mod series;
 mod status;
 mod study;
 mod synth;
@@ -99,6 +100,8 @@ enum Command {
     Regress(analysis::Regress),
     /// Ask a file's questions together: one review, one version and one exhibit
     Study(study::Study),
+    /// Show what a standing study has found so far, period by period
+    Series(series::Series),
     /// Wait for the answer to a job that was asked earlier
     Result(analysis::Rejoin),
     /// List what has been asked of the trips, by whom, and what became of it
@@ -163,6 +166,7 @@ impl Command {
             Self::Query(command) => command.run(options).await,
             Self::Regress(command) => command.run(options).await,
             Self::Study(command) => command.run(options).await,
+            Self::Series(command) => command.run(options).await,
             Self::Result(command) => command.run(options).await,
             Self::Jobs(command) => command.run(options).await,
             Self::Review(command) => command.run(options).await,

@@ -203,6 +203,7 @@ impl Tally {
             Ok(receipt) => {
                 line["position"] = receipt.position.0.into();
                 line["pseudonym"] = pseudonym.to_string().into();
+                line["range"] = ledgerline_ledger::sample_range(&pseudonym).into();
                 self.saved += 1;
                 self.saved_rows += rows;
                 self.new_trips += receipt.new_trips as u64;

@@ -1,11 +1,12 @@
 //! `ledgerline review`, and a member group's `approve`
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use clap::Args;
 use ledgerline_client::Brief;
 use ledgerline_committee::SigningKey;
-use ledgerline_ledger::{Approval, Entry, JobId, Signed, Stage};
+use ledgerline_ledger::{Approval, Entry, JobId, Rejection, Signed, Stage};
 use serde_json::json;
 
 use crate::analysis::parse_job;
@@ -112,4 +113,18 @@ pub(crate) async fn approve(
         Some(_) => format!("Signatures: {signatures}, of the {needed} that are needed."),
         None => "The job needs no more signatures.".into(),
     })
+}
+
+pub(crate) async fn stop(poster: &Poster, group: &SigningKey, job: JobId) -> Result<String, Failure> {
+    let client = &poster.client;
+    client.ready().await;
+    if client.catch_up().await.state.series(&job).is_none() {
+        return Err(Failure::BadInput(format!("{job} is no standing study that has been approved")));
+    }
+    match client.cancel_telling(group, job, |is| poster.unsecured.store(is, Relaxed)).await {
+        Ok(()) => Ok("It is stopped, and no further run will begin.".into()),
+        Err(Rejection::Repeated | Rejection::NotRunning) => Ok("It has ended already, so this changed nothing.".into()),
+        Err(Rejection::NotTheAnalyst) => Err(Failure::Refused("only a group that signed for it may stop it".into())),
+        Err(other) => Err(Failure::Refused(other.to_string())),
+    }
 }

@@ -70,6 +70,7 @@ pub async fn status(options: &Options) -> anyhow::Result<()> {
         "small_cities": small,
         "weekly_version": state.jobs().last_weekly().map(|it| it.0),
         "spare_cities": schema.spare(),
+        "reserves_drivers": state.reserves_drivers(home.network()),
         "open_jobs": state.jobs().open().len(),
         "partitions": stocked().zip(&tallies).map(record).collect::<Vec<_>>(),
     }));

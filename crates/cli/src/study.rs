@@ -5,7 +5,7 @@ use std::io::Read;
 use std::path::PathBuf;
 
 use clap::Args;
-use ledgerline_query::Question;
+use ledgerline_query::StudyFile;
 
 use crate::analysis::Asking;
 use crate::output::plain;
@@ -16,7 +16,8 @@ const MAX_FILE_BYTES: u64 = 1 << 20;
 
 #[derive(Args)]
 pub struct Study {
-    /// TOML, with a [[question]] for each table: a name, and either sql, or a formula and perhaps where and se
+    /// TOML, with a [[question]] for each table: a name, and either sql, or a formula and perhaps where and se. At its top it may
+    /// have saved = [FROM, TO], sample = "1/16", and every = "week" or "month"
     file: PathBuf,
     #[command(flatten)]
     asking: Asking,
@@ -25,14 +26,14 @@ pub struct Study {
 impl Study {
     pub async fn run(self, options: &Options) -> anyhow::Result<()> {
         let unusable = |why| Failure::BadInput(plain(&format!("{}: {why}. Nothing was sent", self.file.display())));
-        let study = self.read().map_err(unusable)?;
-        self.asking.ask(options, &options.home()?, study).await
+        let StudyFile { heading, study } = self.read().map_err(unusable)?;
+        self.asking.ask_under(options, &options.home()?, heading, study).await
     }
 
-    fn read(&self) -> anyhow::Result<Question> {
+    fn read(&self) -> anyhow::Result<StudyFile> {
         let mut text = String::new();
         File::open(&self.file)?.take(MAX_FILE_BYTES + 1).read_to_string(&mut text)?;
         anyhow::ensure!(text.len() as u64 <= MAX_FILE_BYTES, "a study's file may have at most {MAX_FILE_BYTES} bytes");
-        Ok(Question::study_from_toml(&text)?)
+        Ok(StudyFile::from_toml(&text)?)
     }
 }

@@ -183,5 +183,7 @@ features! {
         Figures,
         /// A large partition keeps its summary unasked, and a draw erases only what that no longer counts.
         StandingSummaries,
+        /// Reserved drivers, samples of them, and standing studies.
+        Samples,
     }
 }

@@ -97,14 +97,16 @@ async fn vet(work: &Arc<Work>) -> Result<(), String> {
         return Err(misdeclared(work).await.into());
     }
     planned.map_err(ToString::to_string)?;
+    // Nobody signs for a standing study's run, or weighs it. Its reviewers read the study.
+    let standing = work.node.replica().current().state.series_of(&work.request).map(|series| series.asked);
     if work.node.network().parameters().reviewers > 0 && !weighed.declaration.is_standard() {
-        let (own, as_asked) = (work.clone(), work.node.replica().format(Some(work.asked)));
+        let (own, as_asked) = (work.clone(), work.node.replica().format(standing.or(Some(work.asked))));
         blocking(move || Plan::check_meaning(as_asked.schema(), own.format.schema(), &own.request.question))
             .await
             .map_err(|refusal| refusal.to_string())?;
     }
     work.gauge.expect(weighed.rounds);
-    if work.node.replica().current().state.rules_at(work.asked) < Rules::current() {
+    if standing.is_some() || work.node.replica().current().state.rules_at(work.asked) < Rules::current() {
         // Its analyst could not know what it would weigh under these.
         return Ok(());
     }

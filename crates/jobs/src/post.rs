@@ -206,17 +206,27 @@ impl Post {
             let (days, below) = (self.work.bounds().0, self.boundary(&current));
             let is_read = current.state.saved_on(days, position);
             version.batches.retain(move |batch| batch.number >= below && is_read(batch.position));
+            let sampling = self.work.sampling.clone();
+            if !sampling.is_whole() {
+                version = version.only(|saved, driver| sampling.reads(saved, driver));
+            }
             self.uncut.send_replace(Some((
                 seat.clone(),
                 Arc::new(move |limit, around, figures, retired| {
                     let may_repeat =
                         |it: &PublicKey| version.bereft.contains(it) || current.state.may_repeat(position, it);
-                    let is_old =
-                        |saved, driver: &PublicKey| since.is_some_and(|since| saved <= since || may_repeat(driver));
+                    let is_old = |saved, driver: &PublicKey| {
+                        since.is_some_and(|since| {
+                            saved <= since || may_repeat(driver) || sampling.is_anothers(saved, driver)
+                        })
+                    };
                     let (packs, latest) = ((&*seat, &packed), seat.node.replica().current());
                     let exclusions = latest.state.exclusions();
-                    let counts =
-                        |saved, driver: &PublicKey| saved <= position && !exclusions.excludes(position, driver, saved);
+                    let counts = |saved, driver: &PublicKey| {
+                        saved <= position
+                            && !exclusions.excludes(position, driver, saved)
+                            && sampling.reads(saved, driver)
+                    };
                     let around = around.and_then(|around| {
                         let mut cuts = cut_around(packs, &around, (&version, position, below), is_old, limit)?;
                         let beside =

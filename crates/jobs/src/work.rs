@@ -9,12 +9,12 @@ use std::sync::{Arc, Mutex, OnceLock};
 use ledgerline_committee::{Committee, PublicKey, Task};
 use ledgerline_engine::{Job, Progress, Round, Terms};
 use ledgerline_ledger::{
-    self as ledger, Extent, Hindrance, JobId, JobRequest, Lane, PartitionId, Position, Snapshot, Version,
+    self as ledger, Extent, Hindrance, JobId, JobRequest, Lane, PartitionId, Position, Sampling, Snapshot, Version,
 };
 use ledgerline_messages::rounds::Ready;
 use ledgerline_messages::wire::Message;
 use ledgerline_node_core::Node;
-use ledgerline_query::{Days, Format, Plan, Question, Refusal, SmallCities};
+use ledgerline_query::{Days, Format, Plan, Refusal, SmallCities};
 use ledgerline_sharing::Digest;
 use ledgerline_tasks::Tasks;
 use ledgerline_tasks::spill::SpillStore;
@@ -40,6 +40,7 @@ pub(super) struct Work {
     pub(crate) version: Version,
     /// No driver counts towards a cell's ten by an upload up to this position.
     pub(crate) old_until: Option<Position>,
+    pub(crate) sampling: Sampling,
     small_cities: SmallCities,
     /// The outputs of an earlier job with the same question.
     guess: Option<Arc<Vec<u8>>>,
@@ -107,6 +108,7 @@ impl Work {
             request,
             version,
             old_until,
+            sampling: current.state.sampling(jobs.node.network(), job),
             small_cities,
             guess: current.state.guess_for(job),
             asked: job.asked,
@@ -165,7 +167,7 @@ impl Work {
     /// The days on which its trips were saved, and the hashes of their drivers. It must have been planned.
     pub(crate) fn bounds(&self) -> (Days, RangeInclusive<u64>) {
         let plan = self.plan.get().and_then(|job| job.as_ref().ok()).map(Job::plan);
-        plan.map_or((Days::ALL, 0..=u64::MAX), |plan| (plan.days(), 0..=u64::MAX))
+        plan.map_or((Days::ALL, 0..=u64::MAX), |plan| (plan.days(), plan.sample()))
     }
 
     /// Whether it reads every day's trips and every driver's, as a summary counts them.
@@ -222,7 +224,7 @@ impl Work {
     /// The rounds before this are those of a study's questions whose outputs the log has.
     pub(crate) fn first_needed(&self) -> u32 {
         let current = self.node.replica().current();
-        let study = current.state.jobs().get(&self.id).filter(|job| matches!(job.request.question, Question::Study(_)));
+        let study = current.state.jobs().get(&self.id).filter(|job| job.request.question.is_study());
         study.and_then(|job| borsh::from_slice(&job.progress).ok()).map_or(0, |it: Progress| it.first_needed())
     }
 
@@ -304,7 +306,7 @@ impl Work {
         mut work: impl FnMut(V) -> F,
     ) {
         // A decree may take the log back to rounds of a study that have been let go of.
-        let is_study = matches!(self.request.question, Question::Study(_));
+        let is_study = self.request.question.is_study();
         let view = |current: &Snapshot| (view(current), is_study.then(|| current.state.era()));
         loop {
             let known = view(&self.node.replica().current());

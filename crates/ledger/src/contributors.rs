@@ -64,6 +64,12 @@ impl Contributors {
         self.first.len() + self.others.iter().map(|word| word.count_ones() as usize).sum::<usize>()
     }
 
+    /// How far they are short of the gap, without those of the first who may be reserved. The others are too many to matter.
+    pub fn lacking_unreserved(&self, parameters: &Parameters) -> usize {
+        let reserved = self.first.iter().filter(|driver| crate::sample::may_be_reserved(driver)).count();
+        (parameters.version_gap as usize).saturating_sub(self.count() - reserved)
+    }
+
     /// How far they are short of the gap.
     pub fn lacking(&self, parameters: &Parameters) -> usize {
         (parameters.version_gap as usize).saturating_sub(self.count())

@@ -203,10 +203,15 @@ impl Entry {
                 Resolution::SmallCities(_) => Feature::SmallCities,
                 Resolution::IndexRows { .. } => Feature::Packs,
                 Resolution::Archive { .. } => Feature::Archive,
+                Resolution::Reserve => Feature::Samples,
                 _ => return Rules::FIRST,
             },
             Self::Amendment(_) => Feature::CarriedRecords,
             Self::Proposal(_) | Self::Installation(_) => Feature::Switches,
+            Self::Job(request) if request.statement.question.frame().is_some() => Feature::Samples,
+            Self::Job(request) if matches!(request.statement.declaration, crate::Declaration::ReviewOf(..)) => {
+                Feature::Samples
+            }
             Self::Job(request) if matches!(request.statement.question, Question::Study(_)) => Feature::Studies,
             Self::Job(request) if matches!(request.statement.declaration, crate::Declaration::ReviewSince(_)) => {
                 Feature::DatedReviews
@@ -358,6 +363,8 @@ pub enum Rejection {
     NeedsUpgrade,
     #[error("this network has the compact layout, which keeps no summary and so cannot archive")]
     CannotArchive,
+    #[error(transparent)]
+    Sample(#[from] crate::BadSample),
 }
 
 impl Rejection {

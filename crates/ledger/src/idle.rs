@@ -13,12 +13,14 @@ const LULL_MS: u64 = 15_000;
 
 impl Snapshot {
     /// Whether nothing has changed for a while, and no job, registration, rotation, handoff or upgrade waits for the log's clock.
-    /// A job that is held waits for people, and may for a month.
+    /// A job that is held waits for people, and may for a month. One that stands waits for a date.
     pub fn is_idle(&self) -> bool {
         let state = &self.state;
         self.unchanged_ms() >= LULL_MS
             && state.has(Feature::IdleLog)
-            && state.jobs().open().iter().all(|job| job.stage == Stage::Held && state.has(Feature::IdleWhileHeld))
+            && state.jobs().open().iter().all(|job| {
+                job.stage == Stage::Standing || job.stage == Stage::Held && state.has(Feature::IdleWhileHeld)
+            })
             && matches!(state.draw(), Draw::Made { .. })
             && *state.council().rotation() == Rotation::Resting
             && state.partitions().all(|partition| partition.custodies().count() == 1)

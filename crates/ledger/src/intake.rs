@@ -3,8 +3,9 @@
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use ledgerline_query::Sample;
 
-use crate::{Declaration, Extent, Position};
+use crate::{Declaration, Extent, Position, Ranges};
 
 const DAY_MS: u64 = 86_400_000;
 /// What one long driver adds to its partition.
@@ -68,7 +69,20 @@ impl DailyIntake {
         self.0[..self.0.partition_point(|run| run.first <= batch)].last().map_or(0, |run| run.day)
     }
 
-    /// The most that a job reads of a version.
+    /// The rows and the logbooks of the runs that begin at some positions, without the first so many of all that were saved.
+    pub(crate) fn within(&self, positions: &Ranges, mut skipped: Extent) -> Extent {
+        let mut sum = Extent::default();
+        for &Run { first, rows, logbooks, .. } in &self.0 {
+            let own = Extent { rows, logbooks, ..Extent::default() };
+            if positions.contains(first.0) {
+                sum = sum + own.each(skipped, u64::saturating_sub);
+            }
+            skipped = skipped.each(own, u64::saturating_sub);
+        }
+        sum
+    }
+
+    /// The most that a job reads of a version. A sample is taken to have just its share.
     pub fn read(&self, declaration: Declaration, version: Extent) -> Extent {
         self.since(declaration).map_or(version, |since| since.each(version, u64::min))
     }
@@ -82,9 +96,11 @@ impl DailyIntake {
     }
 
     fn since(&self, declaration: Declaration) -> Option<Extent> {
-        let Declaration::ReviewSince(day) = declaration else { return None };
+        let (days, ranges) = declaration.bounds()?;
+        let share = |all: u64| (all * u64::from(ranges)).div_ceil(Sample::RANGES.into());
         let uncounted = Extent { batches: u64::MAX, uploads: u64::MAX, ..Extent::default() };
-        let read = self.0.iter().filter(|run| run.day >= day);
-        Some(read.fold(uncounted, |sum, &Run { rows, logbooks, .. }| sum + Extent { rows, logbooks, ..uncounted }))
+        let read = self.0.iter().filter(|run| (days.first..days.end).contains(&run.day));
+        let all = read.fold(uncounted, |sum, &Run { rows, logbooks, .. }| sum + Extent { rows, logbooks, ..uncounted });
+        Some(Extent { rows: share(all.rows), logbooks: share(all.logbooks), ..all })
     }
 }

@@ -7,13 +7,14 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::PublicKey;
-use ledgerline_query::{Question, SmallCities};
+use ledgerline_query::{SmallCities, When};
 
 use crate::archive::Restoring;
 use crate::contributors::{Contributor, Contributors};
 use crate::present::Present;
 use crate::review::Reviewers;
 use crate::room::Tenant;
+use crate::sample::Reserve;
 use crate::small_cities::{SmallCityList, Weeks};
 use crate::study::UsedUp;
 use crate::sums::{LONGEST_TEST_MS, SumsTests, Testing};
@@ -65,13 +66,15 @@ pub enum Stage {
         /// Whose committee adds up the partitions' sums, and posts the outcome.
         home: PartitionId,
     },
+    /// It is a standing study that has been approved. Its [runs](crate::Series) are jobs of their own.
+    Standing,
 }
 
 impl Stage {
     /// The job's version, once it is admitted.
     pub fn version(self) -> Option<Version> {
         match self {
-            Self::Held | Self::Waiting => None,
+            Self::Held | Self::Waiting | Self::Standing => None,
             Self::Queued(version) | Self::Running { version, .. } => Some(version),
         }
     }
@@ -142,7 +145,7 @@ impl Job {
 
     /// One that is falsely declared standard has had no review, and so must use nothing up.
     fn is_a_study(&self) -> bool {
-        !self.is_standard() && matches!(self.request.question, Question::Study(_))
+        !self.is_standard() && self.request.question.is_study()
     }
 
     fn waits(&self) -> bool {
@@ -192,15 +195,17 @@ impl Job {
         let late = match self.stage {
             Stage::Held => Abort::Unapproved,
             Stage::Waiting => Abort::NoNewTrips,
-            Stage::Queued(_) | Stage::Running { .. } => Abort::Overdue,
+            Stage::Queued(_) | Stage::Running { .. } | Stage::Standing => Abort::Overdue,
         };
         self.stopped()
             .or(self.deadline_ms.filter(|&deadline| now.time_ms >= deadline).map(|_| self.aborted.unwrap_or(late)))
     }
 }
 
+/// Without any frame, since a run's is longer than its standing study's.
 fn question_bytes(request: &JobRequest) -> usize {
-    borsh::object_length(&request.question).unwrap_or(usize::MAX)
+    let frame = request.question.frame().and_then(|frame| borsh::object_length(&frame).ok());
+    borsh::object_length(&request.question).unwrap_or(usize::MAX) - frame.unwrap_or(0)
 }
 
 /// A job that has its outcome, or was cancelled or aborted.
@@ -277,6 +282,9 @@ pub struct Jobs {
     /// Its bytes come after the state's, and only under later rules.
     #[borsh(skip)]
     pub(crate) extension: JobsExtension,
+    /// Likewise, from rules 4 on.
+    #[borsh(skip)]
+    pub(crate) reserve: Reserve,
 }
 
 /// What rules 1 did not keep about jobs.
@@ -300,7 +308,7 @@ impl Jobs {
         self.open.iter().chain(self.sums.running()).filter(|job| job.stopped().is_none()).filter_map(|job| {
             match job.stage {
                 Stage::Running { version, home } => Some((job, version, home)),
-                Stage::Held | Stage::Waiting | Stage::Queued(_) => None,
+                Stage::Held | Stage::Waiting | Stage::Queued(_) | Stage::Standing => None,
             }
         })
     }
@@ -407,9 +415,9 @@ impl Jobs {
     pub fn wait(&self, job: &Job, parameters: &Parameters, now_ms: u64) -> Option<Wait> {
         let older = self.open.iter().take_while(|other| other.id != job.id);
         let ahead = (!job.is_standard()).then(|| older.filter(|other| other.waits() && !other.is_standard()).count());
-        let after_study = if job.is_standard() { 0 } else { self.extension.used_up.lacking(parameters) };
+        let of_its_own = if job.is_standard() { 0 } else { self.lacking_for_lone_job(parameters) };
         job.waits().then(|| Wait {
-            lacking: self.versions.lacking(parameters).max(after_study),
+            lacking: self.versions.lacking(parameters).max(of_its_own),
             contributed_ms: self.versions.contributed_ms,
             due_ms: self.versions.due_ms(self.queue(parameters), ahead, parameters, now_ms),
         })
@@ -513,9 +521,17 @@ impl Jobs {
     /// Ends a job's hold, if it has its approvals or needs none.
     fn release(&mut self, index: usize, reviewers: &Reviewers, present: Present) {
         let job = &mut self.open[index];
-        if job.aborted.is_none() && (job.is_standard() || job.approvers(&reviewers.groups).len() >= reviewers.needed) {
+        let frame = job.request.question.frame();
+        let needs_none = job.is_standard() || frame.is_some_and(|frame| matches!(frame.when, When::Run { .. }));
+        if job.aborted.is_none() && (needs_none || job.approvers(&reviewers.groups).len() >= reviewers.needed) {
             match job.request.version.and_then(|named| self.versions.get(named)) {
                 Some(named) => job.admit(named),
+                None if frame.is_some_and(|it| it.schedule().is_some()) => {
+                    (job.stage, job.deadline_ms) = (Stage::Standing, None)
+                }
+                None if present.parameters.has_editions() && frame.is_some_and(|it| it.sample.is_some()) => {
+                    job.admit(Version { since: Some(self.reserve.spent.position), ..present.version })
+                }
                 None if present.parameters.has_editions() && job.is_a_study() => {
                     job.admit(self.extension.used_up.by_study(present.version))
                 }
@@ -542,8 +558,15 @@ impl Jobs {
         [&mut self.versions.contributors].into_iter().chain(&mut self.extension.used_up.contributors)
     }
 
+    /// How many more drivers must contribute, lest a lone job have every cell withheld: for the last study, or since they are reserved.
+    fn lacking_for_lone_job(&self, parameters: &Parameters) -> usize {
+        let counts_all = !self.reserve.holds(parameters) || !parameters.has_editions() || self.versions.is_empty();
+        let unreserved = self.contributors().filter(|_| !counts_all).map(|it| it.lacking_unreserved(parameters));
+        unreserved.fold(self.extension.used_up.lacking(parameters), usize::max)
+    }
+
     fn queue(&self, parameters: &Parameters) -> Queue {
-        let has_new_drivers = self.extension.used_up.lacking(parameters) == 0;
+        let has_new_drivers = self.lacking_for_lone_job(parameters) == 0;
         let waiting = || self.open.iter().filter(|job| job.waits());
         Queue {
             has_standard: waiting().any(Job::is_standard),
@@ -586,10 +609,13 @@ impl Jobs {
 
     /// Allows for answers of any kind that a decree has dropped: no upload that it has `kept` is new to a later job, and no
     /// job that needs review gets a second version.
-    pub(crate) fn assume_answered(&mut self, kept: Version) {
+    pub(crate) fn assume_answered(&mut self, kept: Version, spends_samples: bool) {
         self.stop(|job| (!job.is_standard() && job.stage.version().is_none()).then_some(Abort::MayHaveRun));
         self.versions.assume_edition(kept);
         self.extension.used_up = UsedUp::until(kept);
+        if spends_samples {
+            self.reserve.spent = kept;
+        }
         self.extension.weeks.count_from(self.versions.last_made().0);
     }
 

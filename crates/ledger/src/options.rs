@@ -17,6 +17,8 @@ const HAS_OPTIONS: u32 = 1 << 31;
 pub struct Options {
     /// Whether old rows are archived from the start. The groups can resolve on that later.
     pub archiving: Option<Archiving>,
+    /// Whether a quarter of the drivers are kept for samples, likewise.
+    pub reserves: bool,
 }
 
 impl BorshSerialize for Parameters {

@@ -84,7 +84,7 @@ impl Statement for Milestone {
     const IS_OF_RULES: bool = true;
 }
 
-/// An analyst's word that it no longer wants one of its jobs.
+/// An analyst's word that it no longer wants one of its jobs. A group that signed for a standing study may give it too.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Cancellation(pub JobId);
 
@@ -178,6 +178,8 @@ pub enum Abort {
         "a decree has dropped blocks in which it may have been answered, and an approval holds only once; ask again"
     )]
     MayHaveRun,
+    #[error("it is a standing study, and has had its last run")]
+    LastRun,
 }
 
 /// What became of a job.

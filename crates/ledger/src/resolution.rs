@@ -59,6 +59,8 @@ pub enum Resolution {
         /// The terms.
         terms: Archiving,
     },
+    /// A majority keeps a quarter of the drivers for samples, for good.
+    Reserve,
 }
 
 impl Resolution {
@@ -182,6 +184,7 @@ impl Groups {
             | Resolution::SmallCities(_)
             | Resolution::IndexRows { .. }
             | Resolution::Archive { .. }
+            | Resolution::Reserve
             | Resolution::Upgrade { .. } => (self.majority(network), true),
         };
         if is_new { self.check_signers(network, resolved, needed) } else { Err(Rejection::Repeated) }
@@ -223,6 +226,7 @@ impl Groups {
             | Resolution::SmallCities(_)
             | Resolution::IndexRows { .. }
             | Resolution::Archive { .. }
+            | Resolution::Reserve
             | Resolution::Upgrade { .. } => {}
         }
     }

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::PublicKey;
-use ledgerline_query::{Class, Plan};
+use ledgerline_query::{Class, Days, Frame, Plan, Sample};
 
 use crate::{JobId, Statement};
 
@@ -23,16 +23,33 @@ pub enum Declaration {
     Review,
     /// Likewise, and it reads nothing that was saved before this day.
     ReviewSince(u32),
+    /// Likewise, and it reads only what was saved on these days, by so many [ranges](Sample::RANGES) of the drivers.
+    ReviewOf(Days, u8),
 }
 
 impl Declaration {
     /// The true one.
     pub fn of(plan: &Plan) -> Self {
         match plan.class() {
+            _ if let Some(frame) = plan.frame() => Self::of_frame(frame),
             Class::Rates => Self::Rates,
             Class::Sums(_) => Self::Sums,
             Class::Review(_) if plan.days().first > 0 => Self::ReviewSince(plan.days().first),
             Class::Review(_) => Self::Review,
+        }
+    }
+
+    /// That of any study in a frame.
+    pub fn of_frame(frame: Frame) -> Self {
+        Self::ReviewOf(frame.saved(), frame.sample.map_or(Sample::RANGES, |sample| sample.count))
+    }
+
+    /// The days and the number of ranges beyond which it reads nothing, if it says.
+    pub(crate) fn bounds(self) -> Option<(Days, u8)> {
+        match self {
+            Self::ReviewSince(first) => Some((Days { first, ..Days::ALL }, Sample::RANGES)),
+            Self::ReviewOf(days, ranges) => Some((days, ranges)),
+            Self::Rates | Self::Sums | Self::Review => None,
         }
     }
 

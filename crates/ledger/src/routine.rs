@@ -46,7 +46,11 @@ impl Routine {
     /// A request for the first that the last common edition has yet to be asked.
     pub fn next(network: &Network, state: &State, unix_ms: u64) -> Option<Signed<JobRequest>> {
         let (_, request) = state.routine().due(network, state).next()?;
-        Some(Signed::new(network, &KEY, JobRequest { made_ms: unix_ms, ..request }))
+        Some(Self::sign(network, JobRequest { made_ms: unix_ms, ..request }))
+    }
+
+    pub(crate) fn sign(network: &Network, request: JobRequest) -> Signed<JobRequest> {
+        Signed::new(network, &KEY, request)
     }
 
     /// Whether there is one.

@@ -29,11 +29,14 @@ pub enum Lane {
 }
 
 impl Lane {
+    /// The least weight that is heavy.
+    pub(crate) const HEAVY_WEIGHT: u32 = 97;
+
     /// The lane of a job's [weight](crate::JobRequest::weight).
     pub fn of(weight: u32) -> Self {
         match weight {
             0..=6 => Self::Light,
-            7..=96 => Self::Middle,
+            7..Self::HEAVY_WEIGHT => Self::Middle,
             _ => Self::Heavy,
         }
     }

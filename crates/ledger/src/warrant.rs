@@ -116,9 +116,10 @@ fn read_head(entry: &[u8], rules: Rules) -> Result<Option<Item>, NoItem> {
     }
 }
 
-/// Each release knew a later kind of entry, resolution or accusation for rubbish, however far that went on.
+/// Each release knew a later kind of entry, question, resolution or accusation for rubbish, however far that went on.
 fn is_of_a_later_kind(entry: &[u8], rules: Rules) -> bool {
     match rules.0 {
+        1..=3 if matches!(entry, [0, 6, 3..=u8::MAX, ..]) => true,
         1 => matches!(entry, [0, 26..=u8::MAX, ..] | [0, 16, 7..=u8::MAX, ..] | [0, 8, 4..=u8::MAX, ..]),
         2 => matches!(entry, [0, 33..=u8::MAX, ..] | [0, 16 | 27, 10..=u8::MAX, ..] | [0, 8, 4..=u8::MAX, ..]),
         3 => matches!(entry, [0, 34..=u8::MAX, ..] | [0, 16 | 27, 10..=u8::MAX, ..] | [0, 8, 5..=u8::MAX, ..]),

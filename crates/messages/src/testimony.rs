@@ -5,7 +5,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::Signature;
 use ledgerline_ledger::Statement;
-use ledgerline_query::Question;
+use ledgerline_query::{Heading, Question};
 use serde::{Deserialize, Serialize};
 
 /// Asks for a node's account of some matter.
@@ -34,6 +34,9 @@ pub enum Matter {
     Cost {
         /// The question.
         question: Question,
+        /// What a study's file has at its top.
+        #[serde(default, skip_serializing_if = "Heading::is_empty")]
+        heading: Heading,
     },
     /// The latest questions.
     Questions,
@@ -64,6 +67,14 @@ pub enum Matter {
         #[serde(with = "hex")]
         job: [u8; 32],
     },
+    /// The latest standing studies that have been approved, however old.
+    Standing,
+    /// The runs of one.
+    Series {
+        /// Its name.
+        #[serde(with = "hex")]
+        job: [u8; 32],
+    },
 }
 
 /// Which jobs are to be listed. A page compares the account with what it asked, so what it left out stays out.
@@ -90,7 +101,7 @@ impl Matter {
     /// waits its turn, so neither takes such a one.
     pub fn is_too_long(&self) -> bool {
         // The log takes no question of more than 16 kB.
-        let most = if matches!(self, Self::Cost { .. }) { (16 << 10) + 64 } else { 256 };
+        let most = if matches!(self, Self::Cost { .. }) { (16 << 10) + 128 } else { 256 };
         !borsh::object_length(self).is_ok_and(|length| length <= most)
     }
 }

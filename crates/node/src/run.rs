@@ -13,7 +13,7 @@ use tokio::task::JoinSet;
 
 use crate::dispatch::{Dispatch, Parts};
 use crate::patience::patiently;
-use crate::{lookout, membership, reach, routine, status, switch};
+use crate::{lookout, membership, reach, routine, standing, status, switch};
 use ledgerline_fragments::Fragments;
 use ledgerline_intake::Intake;
 use ledgerline_jobs::{Jobs, neighbours};
@@ -116,6 +116,7 @@ async fn serve(folder: Folder, tap: Arc<dyn Tap>, took_over_ms: Option<u64>) -> 
     tasks.spawn(once_upgraded(node.clone(), parts.tasks.detector.clone().run(neighbours)));
     tasks.spawn(parts.tasks.clone().heed_detector());
     tasks.spawn(once_upgraded(node.clone(), routine::run(node.clone())));
+    tasks.spawn(once_upgraded(node.clone(), standing::run(node.clone())));
     tasks.spawn(switch::complete(node.clone()));
     tasks.spawn(once_upgraded(node.clone(), switch::await_next(node.clone())));
     tasks.spawn(serve_browsers(node.clone()));

@@ -1,13 +1,15 @@
 //! Giving [testimony](ledgerline_messages::testimony). All that it says is public, so anybody may ask.
 
+mod series;
+
 use std::cmp::Reverse;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
 use ledgerline_client::{
-    Brief, Caveats, Earlier, Precedents, Refused, Weighed, explanation, held_because, is_interim, offered_version,
-    weigh,
+    Brief, Caveats, Earlier, Futile, Precedents, Refused, Weighed, explanation, framed, held_because, is_interim,
+    offered_version, spending, weigh,
 };
 use ledgerline_committee::PublicKey;
 use ledgerline_gateway::Lanes;
@@ -17,7 +19,7 @@ use ledgerline_messages::testimony::{Account, Matter, Selection, Testify, Testim
 use ledgerline_messages::wire;
 use ledgerline_node_core::Node;
 use ledgerline_query::budget::metered;
-use ledgerline_query::{Answer, Plan, Question, Refusal};
+use ledgerline_query::{Answer, Plan, Question, Refusal, StudyFile};
 use ledgerline_seat::Seating;
 use ledgerline_sharing::Digest;
 use serde_json::{Value, json};
@@ -60,11 +62,13 @@ pub async fn testify(
     let _place = if asked.matter.takes_turns() { CALLERS.enter(gateway).await } else { None };
     let found = match asked.matter.clone() {
         Matter::Uploads { driver, from } => uploads::account(node, intake, seating, PublicKey(driver), from).await?,
-        Matter::Cost { question } => cost(node.clone(), question).await,
+        Matter::Cost { question, heading } => cost(node.clone(), StudyFile { heading, study: question }).await,
         Matter::Questions => questions(node, |_| true).await?,
         Matter::Search { text } => questions(node, |question| mentions(question, &text)).await?,
         Matter::Jobs(selection) => jobs(node, &selection).await?,
         Matter::Held => held(node),
+        Matter::Standing => series::standing(node).await?,
+        Matter::Series { job } => series::runs(node, JobId(Digest(job))),
         Matter::Brief { job } => brief(node, JobId(Digest(job))).await?,
         Matter::Earlier { job } => earlier(node, JobId(Digest(job))).await?,
         Matter::Job { job } => {
@@ -78,14 +82,22 @@ pub async fn testify(
     Some(Testimony { signature: node.keys().signing.sign(&account.digest(node.network())), account })
 }
 
-async fn cost(node: Arc<Node>, question: Question) -> Value {
+async fn cost(node: Arc<Node>, asked: StudyFile) -> Value {
+    // A page sends no study that is futile, so the uploads of a moment ago must be known.
+    let current = if asked.study.is_study() { node.follower().catch_up().await } else { node.replica().current() };
     let describe = move || {
-        let format = node.replica().format(None);
+        let (network, format) = (node.network(), node.replica().format(None));
+        let question = framed(network, &current, asked)?;
         Plan::proofread(format.schema(), &question)?;
-        let plan = Plan::to_run(format.schema(), &question, node.network().parameters().reviewers)?;
-        let Weighed { weight, rounds, declaration } = weigh(node.network(), format, &question)?;
-        let (lines, declaration) = (explanation(node.network(), &plan), hex::encode(wire::encode(&declaration)));
-        Ok::<_, Refusal>(json!({"plan": lines, "weight": weight, "rounds": rounds, "declaration": declaration}))
+        let plan = Plan::to_run(format.schema(), &question, network.parameters().reviewers)?;
+        let Weighed { weight, rounds, declaration } = weigh(network, format, &question)?;
+        // Members must say the same, while uploads come in.
+        let lines = explanation(network, &plan).into_iter().chain(spending(network, &current, &plan, false));
+        Ok::<_, Refusal>(json!({
+            "plan": Vec::from_iter(lines), "weight": weight, "rounds": rounds,
+            "declaration": hex::encode(wire::encode(&declaration)), "frame": question.frame(),
+            "futile": Futile::check(network, &current, &plan).err().map(|why| why.to_string()),
+        }))
     };
     let turn = TURN.acquire().await;
     blocking(move || (describe(), turn).0).await.unwrap_or_else(|refusal| json!({"refused": refusal.to_string()}))
@@ -128,6 +140,7 @@ async fn jobs(node: &Arc<Node>, selection: &Selection) -> Option<Value> {
         Stage::Held => "held",
         Stage::Waiting => "waiting",
         Stage::Queued(_) | Stage::Running { .. } => "admitted",
+        Stage::Standing => "standing",
     };
     let open = jobs.open().iter().filter(|job| !job.is_test);
     let mut all = Vec::from_iter(open.map(|job| (job.request_record, job.id, job.analyst, name(job.stage))));
@@ -177,7 +190,7 @@ async fn brief(node: &Arc<Node>, id: JobId) -> Option<Value> {
 
 async fn job(node: &Arc<Node>, id: JobId) -> Option<Value> {
     let current = node.replica().current();
-    let jobs = current.state.jobs();
+    let (jobs, standing) = (current.state.jobs(), json!({"stage": "standing"}));
     if let Some(open) = jobs.get(&id) {
         return Some(match open.stage {
             Stage::Running { version, .. } => {
@@ -188,6 +201,7 @@ async fn job(node: &Arc<Node>, id: JobId) -> Option<Value> {
                 json!({"stage": "held", "reason": held_because(node.replica(), &current, open).await})
             }
             Stage::Queued(_) => json!({"stage": "queued"}),
+            Stage::Standing => standing,
             Stage::Waiting => {
                 let wait = jobs.wait(open, node.network().parameters(), current.tip.moment.time_ms);
                 let (lacking, due_ms) = wait
@@ -197,10 +211,15 @@ async fn job(node: &Arc<Node>, id: JobId) -> Option<Value> {
                 json!({"stage": "waiting", "lacking": lacking, "due_ms": due_ms, "last_version": last})
             }
         });
+    } else if current.state.series(&id).is_some() {
+        return Some(standing);
     }
-    let Some(finished) = jobs.finished(&id) else { return Some(json!({"stage": "unknown"})) };
+    let recent = jobs.finished(&id).map(|finished| [finished.request_record, finished.record]);
+    let Some(records) = recent.or_else(|| series::records_of_run(&current.state, id)) else {
+        return Some(json!({"stage": "unknown"}));
+    };
     let refused = |reason: &str| json!({"stage": "refused", "reason": reason});
-    let (caveats, answer) = match ending(node, [finished.request_record, finished.record]).await? {
+    let (caveats, answer) = match ending(node, records).await? {
         Ok((_, caveats, answer)) => (caveats, answer),
         Err(Refused::Planned(Refusal::TooIntricate)) => {
             return Some(refused("it takes too long to work out for a page; `ledgerline result` shows it"));

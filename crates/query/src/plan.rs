@@ -1,5 +1,6 @@
 //! From a question to a plan, and from a plan's outputs to the answer.
 
+mod framing;
 mod guess;
 mod study;
 
@@ -13,7 +14,7 @@ use crate::formula::Formula;
 use crate::lower::Counts;
 use crate::regression::Wording;
 use crate::{
-    Answer, Class, Days, Fit, Measure, Outputs, Question, Refusal, Regression, RegressionAudit, Rows, Schema,
+    Answer, Class, Days, Fit, Frame, Measure, Outputs, Question, Refusal, Regression, RegressionAudit, Rows, Schema,
     SmallCities, StandardErrors, Table, Unit,
 };
 use crate::{bind, check, disclosure, explain, lower, sql, unit};
@@ -70,8 +71,8 @@ impl Plan {
 
     /// Plans it as a network with so many reviewers runs it. What they review is audited, as is a regression that drops thin cells.
     pub fn to_run(schema: &Schema, question: &Question, reviewers: u32) -> Result<Self, Refusal> {
-        if let Question::Study(questions) = question {
-            return Self::of_study(schema, questions, reviewers);
+        if question.is_study() {
+            return Self::of_study(schema, question, reviewers);
         }
         let mut plan = Self::bounded(question, || Self::unmetered(schema, question, Counts::Asked))?;
         // This is no part of the audit, which also finishes the answers that were published before it came.
@@ -133,7 +134,7 @@ impl Plan {
             Question::Regression { formula, filter, errors } => {
                 Formula::new(latest, Some(latest), formula, filter.as_deref(), *errors).map(drop)
             }
-            Question::Study(questions) => questions
+            Question::Study(questions) | Question::Framed(questions, _) => questions
                 .iter()
                 .try_for_each(|it| Self::proofread(latest, &it.question).map_err(|why| why.of(&it.name))),
         })
@@ -144,7 +145,7 @@ impl Plan {
         let bytes = match question {
             Question::Sql(text) => text.len(),
             Question::Regression { formula, filter, .. } => formula.len() + filter.as_ref().map_or(0, String::len),
-            Question::Study(questions) => return study::bounded(questions, work),
+            Question::Study(questions) | Question::Framed(questions, _) => return study::bounded(questions, work),
         };
         Refusal::at_most(MAX_TEXT_BYTES, bytes, "bytes")?;
         stacker::grow(STACK + STACK_A_BYTE * bytes, || metered(FOR_A_PLAN, work))
@@ -167,7 +168,9 @@ impl Plan {
                 days = formula.selection.days;
                 (Analysis::Regression(regression.into()), formula.template(), explain::formula(&formula), wording)
             }
-            Question::Study(_) => unreachable!("a study has a plan of its own, and none within it"),
+            Question::Study(_) | Question::Framed(..) => {
+                unreachable!("a study has a plan of its own, and none within it")
+            }
         };
         let class = disclosure::classify(schema, &analysis).on(days);
         Ok(Self {
@@ -208,6 +211,16 @@ impl Plan {
     /// It reads only the batches that were saved on these.
     pub fn days(&self) -> Days {
         self.days
+    }
+
+    /// A study's, if it has one.
+    pub fn frame(&self) -> Option<Frame> {
+        if let Analysis::Study(study) = &self.analysis { study.frame } else { None }
+    }
+
+    /// It reads only the drivers whose pseudonyms have these sample hashes.
+    pub fn sample(&self) -> std::ops::RangeInclusive<u64> {
+        self.frame().and_then(|frame| frame.sample).map_or(0..=u64::MAX, |sample| sample.hashes())
     }
 
     /// What there is to compute.

@@ -5,11 +5,12 @@ use std::io::{self, Read};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
+use crate::Frame;
 use crate::formula::{DROPS_THIN, without_option};
 
 /// The public text of a job. With the schema, it determines the plan.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
+#[serde(rename_all = "snake_case", into = "Printed")]
 pub enum Question {
     /// One `SELECT` over the table `trips`.
     Sql(String),
@@ -24,6 +25,38 @@ pub enum Question {
     },
     /// Some of the other kinds, which are reviewed together and run in order on one version.
     Study(Vec<NamedQuestion>),
+    /// A study that says which uploads it takes, or when it runs. Only the log's state can make one of a [heading](crate::Heading).
+    #[serde(skip_deserializing)]
+    Framed(Vec<NamedQuestion>, Frame),
+}
+
+/// A question as JSON. Any study has its questions under `study`, and its frame's fields beside that.
+#[derive(Serialize)]
+#[serde(rename_all = "snake_case")]
+enum Printed {
+    Sql(String),
+    Regression {
+        formula: String,
+        filter: Option<String>,
+        errors: StandardErrors,
+    },
+    #[serde(untagged)]
+    Study {
+        study: Vec<NamedQuestion>,
+        #[serde(flatten)]
+        frame: Option<Frame>,
+    },
+}
+
+impl From<Question> for Printed {
+    fn from(question: Question) -> Self {
+        match question {
+            Question::Sql(text) => Self::Sql(text),
+            Question::Regression { formula, filter, errors } => Self::Regression { formula, filter, errors },
+            Question::Study(study) => Self::Study { study, frame: None },
+            Question::Framed(study, frame) => Self::Study { study, frame: Some(frame) },
+        }
+    }
 }
 
 /// One question of a study.
@@ -41,7 +74,7 @@ pub struct NamedQuestion {
 fn unless_a_study(reader: &mut impl Read) -> io::Result<Question> {
     const STUDY: u8 = 2;
     match u8::deserialize_reader(reader)? {
-        STUDY => Err(io::Error::new(io::ErrorKind::InvalidData, "a study within a study")),
+        STUDY.. => Err(io::Error::new(io::ErrorKind::InvalidData, "a study within a study")),
         kind => Question::deserialize_reader(&mut (&mut [kind].chain(reader) as &mut dyn Read)),
     }
 }
@@ -49,7 +82,23 @@ fn unless_a_study(reader: &mut impl Read) -> io::Result<Question> {
 impl Question {
     /// A study's. Any other question has none.
     pub fn named_questions(&self) -> &[NamedQuestion] {
-        if let Self::Study(questions) = self { questions } else { &[] }
+        if let Self::Study(questions) | Self::Framed(questions, _) = self { questions } else { &[] }
+    }
+
+    /// Whether it is a study, with a frame or without.
+    pub fn is_study(&self) -> bool {
+        matches!(self, Self::Study(_) | Self::Framed(..))
+    }
+
+    /// A study's, if it has one.
+    pub fn frame(&self) -> Option<Frame> {
+        if let Self::Framed(_, frame) = self { Some(*frame) } else { None }
+    }
+
+    /// The same study in a frame.
+    #[must_use]
+    pub fn framed(&self, frame: Frame) -> Self {
+        Self::Framed(self.named_questions().into(), frame)
     }
 
     /// The same regression, without the trips that its audit finds too few drivers for.

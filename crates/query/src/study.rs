@@ -4,11 +4,16 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize, Serializer};
 
-use crate::{Answer, NamedQuestion, Outputs, Question, Refusal, StandardErrors};
+use crate::{Answer, Every, Heading, NamedQuestion, Outputs, Question, Refusal, StandardErrors};
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct File {
+    saved: Option<[toml::Value; 2]>,
+    sample: Option<String>,
+    every: Option<Every>,
+    from: Option<toml::Value>,
+    runs: Option<u32>,
     #[serde(default)]
     question: Vec<Written>,
 }
@@ -36,14 +41,32 @@ impl Written {
     }
 }
 
-impl Question {
-    /// Reads a study's file, which has a `[[question]]` for each table.
-    pub fn study_from_toml(text: &str) -> Result<Self, Refusal> {
+/// What a study's file says.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct StudyFile {
+    /// The keys at its top.
+    pub heading: Heading,
+    /// Its questions, as yet without a frame.
+    pub study: Question,
+}
+
+impl StudyFile {
+    /// Reads one, which has a `[[question]]` for each table.
+    pub fn from_toml(text: &str) -> Result<Self, Refusal> {
         let file: File = toml::from_str(text).map_err(|error| {
             let line = 1 + text.bytes().take(error.span().map_or(0, |it| it.start)).filter(|&it| it == b'\n').count();
             Refusal::Syntax(format!("line {line} of the study's TOML: {}", error.message()))
         })?;
-        file.question.into_iter().map(Written::named).collect::<Result<_, _>>().map(Self::Study)
+        let File { saved, sample, every, from, runs, question } = file;
+        // TOML has dates of its own, without quotes.
+        let text = |date: toml::Value| match date {
+            toml::Value::String(text) => text,
+            toml::Value::Datetime(date) => date.to_string(),
+            other => other.type_str().into(),
+        };
+        let heading = Heading { saved: saved.map(|dates| dates.map(text)), sample, every, from: from.map(text), runs };
+        let study = Question::Study(question.into_iter().map(Written::named).collect::<Result<_, _>>()?);
+        Ok(Self { heading, study })
     }
 }
 

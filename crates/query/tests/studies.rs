@@ -20,15 +20,19 @@ fn file(texts: &[&str]) -> String {
 }
 
 fn refusal(file: &str, reviewers: u32) -> String {
-    let plan = Question::study_from_toml(file).and_then(|study| Plan::to_run(&schema(32), &study, reviewers));
+    let plan = study_of(file).and_then(|study| Plan::to_run(&schema(32), &study, reviewers));
     plan.err().map(|why| why.to_string()).unwrap_or_default()
+}
+
+fn study_of(file: &str) -> Result<Question, ledgerline_query::Refusal> {
+    ledgerline_query::StudyFile::from_toml(file).map(|file| file.study)
 }
 
 #[test]
 fn a_file_reads_the_same_with_a_byte_order_mark_and_windows_line_ends() {
     let clean = file(&["SELECT count(*) FROM trips"]);
     let saved = format!("\u{feff}{}", clean.replace('\n', "\r\n"));
-    assert_eq!(Question::study_from_toml(&saved).unwrap(), Question::study_from_toml(&clean).unwrap());
+    assert_eq!(study_of(&saved).unwrap(), study_of(&clean).unwrap());
 }
 
 #[test]
@@ -71,7 +75,7 @@ fn what_the_audit_cannot_keep_apart_is_refused_where_there_are_reviewers() {
 
 #[test]
 fn a_study_within_a_study_is_neither_decoded_nor_planned() {
-    let study = Question::study_from_toml(EXAMPLE).unwrap();
+    let study = study_of(EXAMPLE).unwrap();
     assert_eq!(borsh::from_slice::<Question>(&borsh::to_vec(&study).unwrap()).unwrap(), study);
     assert_eq!(serde_json::from_value::<Question>(serde_json::json!(study)).unwrap(), study);
     let nested = Question::Study(vec![NamedQuestion { name: "inner".into(), question: study }]);
@@ -81,7 +85,7 @@ fn a_study_within_a_study_is_neither_decoded_nor_planned() {
 
 #[test]
 fn a_reviewer_reads_each_question_whole_with_no_alias_no_formula_and_no_letter() {
-    let plan = Plan::to_run(&schema(32), &Question::study_from_toml(EXAMPLE).unwrap(), 2).unwrap();
+    let plan = Plan::to_run(&schema(32), &study_of(EXAMPLE).unwrap(), 2).unwrap();
     let (lines, text) = (plan.description(), plan.description().join("\n"));
     let without_tips = "(the pay for an hour on trips, in cents, counting the base pay and the bonus)";
     assert!(lines[0].contains(&format!("the median of {without_tips}")), "{text}");
@@ -91,7 +95,7 @@ fn a_reviewer_reads_each_question_whole_with_no_alias_no_formula_and_no_letter()
 }
 
 fn planned(texts: &[&str]) -> Arc<Study> {
-    let plan = Plan::to_run(&schema(4), &Question::study_from_toml(&file(texts)).unwrap(), 2).unwrap();
+    let plan = Plan::to_run(&schema(4), &study_of(&file(texts)).unwrap(), 2).unwrap();
     if let Analysis::Study(study) = plan.analysis() { study.clone() } else { panic!("it is a study") }
 }
 
@@ -159,7 +163,7 @@ fn the_month_beside_a_truncation_to_it_adds_nothing_to_the_grid_and_withholds_no
 fn margins_over_all_the_cities_that_there_may_be_are_audited_within_the_budget() {
     let tables = ["'all'", "platform", "city", "city, platform", "service", "city, service"]
         .map(|keys| format!("SELECT {keys}, avg(tip_cents), median(hourly_pay) FROM trips GROUP BY ALL"));
-    let study = Question::study_from_toml(&file(&tables.each_ref().map(String::as_str))).unwrap();
+    let study = study_of(&file(&tables.each_ref().map(String::as_str))).unwrap();
     let plan = Plan::to_run(&schema(512), &study, 2).unwrap();
     let Analysis::Study(study) = plan.analysis() else { panic!("it is a study") };
     let shown = Vec::from_iter(study.courses(|_| true).iter().filter_map(Course::whole_cells));

@@ -32,6 +32,17 @@ impl Selection {
         runs.filter(|(number, run)| !self.excluded.contains(&(*number, run.0))).map(|(_, run)| run.1).sum()
     }
 
+    /// The same with only some of its uploads.
+    #[must_use]
+    pub fn only(mut self, is_wanted: impl Fn(Position, &PublicKey) -> bool) -> Self {
+        let (batches, excluded) = (std::mem::take(&mut self.batches), std::mem::take(&mut self.excluded));
+        for saved in &batches {
+            let is_chosen = |driver| !excluded.contains(&(saved.number, driver)) && is_wanted(saved.position, &driver);
+            self.push(saved, Vec::from_iter(saved.runs.iter().map(|run| is_chosen(run.0))).into_iter());
+        }
+        self
+    }
+
     /// Takes in a later batch, if any of its runs is chosen.
     pub(crate) fn push(&mut self, saved: &Saved, chosen: impl Iterator<Item = bool> + Clone) {
         if chosen.clone().any(|is_chosen| is_chosen) {

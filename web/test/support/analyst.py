@@ -30,6 +30,7 @@ def main(network: str, verb: str, *words: str) -> object:
         return {"asked": job.id, "interim": described(interim)}
     (job,) = (job for job in pool.jobs(100) if job.id == words[0])
     found = job.result()
+    assert not isinstance(found, ledgerline.Series)
     answers = found.values() if isinstance(found, ledgerline.Study) else [found]
     return {"answers": list(map(described, answers)), "text": repr(found)}
 

@@ -1,7 +1,7 @@
 //! What an answer is an answer of. The command, `verify`, Python and the pages all take that from here.
 
 use ledgerline_ledger::{self as ledger, JobId, JobRequest, Network, Position, State};
-use ledgerline_query::{Answer, Class, Plan, Refusal, SmallCities};
+use ledgerline_query::{Answer, Class, Frame, Plan, Refusal, SmallCities};
 use serde::Serialize;
 
 use super::excluded::excluded;
@@ -31,6 +31,9 @@ pub struct Caveats {
     /// Whether its bounds on `saved_at` may have chosen the wrong trips.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub may_be_misdated: bool,
+    /// A study's sample, days and period, once it has an answer.
+    #[serde(flatten)]
+    pub frame: Option<Frame>,
     #[serde(skip)]
     small_cities: SmallCities,
 }
@@ -46,6 +49,7 @@ impl Caveats {
             interim: false,
             excluded: excluded(state, version),
             may_be_misdated: false,
+            frame: None,
             small_cities: state.jobs().small_cities_in(version),
         }
     }
@@ -59,7 +63,7 @@ impl Caveats {
     /// The same for the answer to a plan that the log has at a position.
     #[must_use]
     pub fn answered(self, state: &State, plan: &Plan, position: Position) -> Self {
-        Self { may_be_misdated: state.may_have_misdated(plan.days(), position), ..self }
+        Self { may_be_misdated: state.may_have_misdated(plan.days(), position), frame: plan.frame(), ..self }
     }
 
     /// The answer that the job's outcome amounts to.

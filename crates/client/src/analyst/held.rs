@@ -44,7 +44,7 @@ pub async fn held_because(replica: &Replica, current: &Snapshot, job: &Job) -> O
     let (hold, Some(wait)) = hold(network, current, job)? else { return Some(for_review(replica, job).await) };
     let what = match job.request.declaration {
         _ if !network.parameters().has_editions() => "a new version",
-        Declaration::Review | Declaration::ReviewSince(_) => "an edition of its own",
+        Declaration::Review | Declaration::ReviewSince(_) | Declaration::ReviewOf(..) => "an edition of its own",
         Declaration::Rates | Declaration::Sums => "the next edition",
     };
     let mut reason = format!("it waits for {what}");

@@ -201,7 +201,7 @@ pub(super) fn knows(current: &Snapshot, job: JobId) -> bool {
 }
 
 /// The job that a record ends, if any, and how.
-fn end_in(record: Record) -> Option<(JobId, Standing)> {
+pub(super) fn end_in(record: Record) -> Option<(JobId, Standing)> {
     Some(match record.event {
         Event::Answered(Outcome { job, version, answer }) => {
             (job, Standing::Answered { version, answer, at_ms: record.time_ms, position: record.position })

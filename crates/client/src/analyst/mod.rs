@@ -11,6 +11,8 @@ mod holdup;
 mod listing;
 mod printed;
 mod review;
+mod sample;
+mod series;
 mod study;
 mod unsettled;
 
@@ -34,7 +36,9 @@ pub use self::holdup::Holdup;
 pub use self::listing::{Listed, Listing, Standing};
 pub use self::printed::{printed_row, printed_table};
 pub use self::review::{Brief, Precedents, Similar, explanation};
-pub use self::study::{Futile, Outlook, UsesUp};
+pub use self::sample::{Sampled, framed};
+pub use self::series::{Prospect, Run, SeriesSoFar};
+pub use self::study::{Futile, Outlook, UsesUp, spending};
 use crate::{Client, blocking, now_ms};
 
 /// What reading a row and tallying it weighs, in products.
@@ -66,6 +70,11 @@ pub enum Refused {
     /// It was to run on the last version, and there is none.
     #[error("no job has made a version that can be named")]
     NoVersion,
+    /// Only its runs have answers.
+    #[error(
+        "it is a standing study, and each of its runs is a job with its own answer; `ledgerline series` lists them"
+    )]
+    Stands,
     /// The log ended it.
     #[error(transparent)]
     Aborted(Abort),
@@ -138,10 +147,10 @@ impl Client {
         let weighing = move || Plan::proofread(latest.schema(), &asked).and_then(|()| weigh(&network, format, &asked));
         let Weighed { weight, declaration, .. } = blocking(weighing).await?;
         self.ready().await;
-        if let Question::Study(_) = question {
+        if question.is_study() {
             let (format, asked) = (self.replica().format(version), question.clone());
             let plan = blocking(move || Plan::new(format.schema(), &asked)).await?;
-            Futile::check(self.network(), &self.catch_up().await.state, &plan)?;
+            Futile::check(self.network(), &*self.catch_up().await, &plan)?;
         }
         let mut nonce = Prg::new(&Seed::fresh()).bytes::<8>();
         nonce[8 - mark.len()..].copy_from_slice(mark);

@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use ledgerline_query::{Answer, Fit, Rows, Value};
+use ledgerline_query::{Answer, Fit, Frame, Rows, Value};
 
 use super::Caveats;
 
@@ -56,6 +56,7 @@ impl Caveats {
             Answer::Fit(fit) => notes.extend(on_cells_left_out(fit)),
             Answer::Study(_) => {}
         }
+        notes.extend(self.frame.iter().flat_map(Frame::description));
         notes.extend(held_out.map(|held_out| {
             format!("Every figure is exact for fifteen sixteenths of the trips: all but those where {held_out}.")
         }));

@@ -7,7 +7,7 @@ use ledgerline_query::{Analysis, Class, Plan, Question, Schema};
 use serde::Serialize;
 
 use super::backwards::Backwards;
-use crate::{Client, Futile, Replica, UsesUp, blocking, held_because};
+use crate::{Client, Futile, Replica, blocking, held_because, spending};
 
 /// How many similar questions a brief shows.
 const SHOWN: usize = 8;
@@ -23,8 +23,12 @@ pub fn explanation(network: &Network, plan: &Plan) -> Vec<String> {
         class => class.to_string(),
     };
     let enough = parameters.has_editions().then(|| {
-        let last = if let Analysis::Study(_) = plan.analysis() { "study or other approved job" } else { "edition" };
-        format!("Enough drivers means {} new ones, who have uploaded since the last {last}.", parameters.min_drivers)
+        let whose = match plan.analysis() {
+            _ if plan.frame().is_some_and(|it| it.sample.is_some()) => "by uploads that no earlier sample has had",
+            Analysis::Study(_) => "who have uploaded since the last study or other approved job",
+            _ => "who have uploaded since the last edition",
+        };
+        format!("Enough drivers means {} new ones, {whose}.", parameters.min_drivers)
     });
     plan.description().into_iter().chain(enough).chain([class]).collect()
 }
@@ -129,10 +133,10 @@ impl Brief {
         })
         .await;
         let (refusal, plan) = (plan.as_ref().err().map(ToString::to_string), plan.ok());
-        let futile = plan.as_ref().and_then(|plan| Futile::check(network, &current.state, plan).err());
+        let futile = plan.as_ref().and_then(|plan| Futile::check(network, current, plan).err());
         let refusal = refusal.or(futile.map(|why| why.to_string()));
         let approvers = job.approvers(&current.state.roster().groups().members(network));
-        let uses_up = plan.as_ref().and_then(|plan| UsesUp::of(network, &current.state, plan));
+        let uses_up = plan.as_ref().and_then(|plan| spending(network, current, plan, true));
         let description = plan.iter().flat_map(Plan::description);
         Some(Self {
             job: id.to_string(),
@@ -140,7 +144,7 @@ impl Brief {
             question: job.request.question.clone(),
             version: job.request.version.map(|version| version.0),
             reason: held_because(replica, current, job).await,
-            description: description.chain(uses_up.map(|it| it.to_string())).collect(),
+            description: description.chain(uses_up).collect(),
             is_truthful: plan.is_some_and(|plan| Declaration::of(&plan) == job.request.declaration),
             refusal,
             approvers: approvers.iter().map(ToString::to_string).collect(),

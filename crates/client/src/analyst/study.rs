@@ -1,8 +1,10 @@
 //! What can be said of a study before it runs, from what the log shows of the uploads.
 
-use ledgerline_ledger::{Extent, Network, Position, State};
-use ledgerline_query::{Analysis, Class, Days, Guess, NewLogbooks, Plan, Study};
+use ledgerline_ledger::{BadSample, Extent, Network, Position, Snapshot, State};
+use ledgerline_query::{Analysis, Class, Days, Guess, NewLogbooks, Plan, Sample, Schedule};
 use serde::Serialize;
+
+use super::sample::{Sampled, share, today};
 
 /// The uploads that approving a question would use up.
 #[derive(Clone, Copy, Debug, Serialize)]
@@ -14,24 +16,40 @@ pub struct UsesUp {
 }
 
 impl UsesUp {
-    /// `None` if it needs no approval, or the network has no editions.
+    /// `None` if it needs no approval or takes a sample, or if the network has no editions.
     pub fn of(network: &Network, state: &State, plan: &Plan) -> Option<Self> {
         let uses_up = network.parameters().has_editions() && matches!(plan.class(), Class::Review(_));
-        uses_up.then(|| Self { uploads: unused(state).uploads, since: state.jobs().used_up().position.0 })
+        let is_whole = plan.frame().is_none_or(|frame| frame.sample.is_none());
+        (uses_up && is_whole).then(|| Self { uploads: unused(state).uploads, since: state.jobs().used_up().position.0 })
+    }
+
+    fn words(self, how_many: bool) -> String {
+        let Self { uploads, since } = self;
+        let uploads = if how_many { format!("the {uploads} uploads") } else { "all uploads".into() };
+        let since = if since == 0 { "so far".into() } else { format!("since the approved job at version {since}") };
+        format!(
+            "Its admission uses up {uploads} {since}, even if it is then cancelled: no later study or approved question \
+             counts them towards a figure's new drivers. Standard questions still do."
+        )
     }
 }
 
-impl std::fmt::Display for UsesUp {
-    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
-        let since =
-            if self.since == 0 { "so far".into() } else { format!("since the approved job at version {}", self.since) };
-        write!(
-            f,
-            "Its admission uses up the {} uploads {since}, even if it is then cancelled: no later study or approved question \
-             counts them towards a figure's new drivers. Standard questions still do.",
-            self.uploads
-        )
+/// What approving a question would use up, in words. They change with each upload only if they are to say `how_many`.
+pub fn spending(network: &Network, current: &Snapshot, plan: &Plan, how_many: bool) -> Option<String> {
+    let Some(uses_up) = UsesUp::of(network, &current.state, plan) else {
+        return Some(Sampled::of(network, current, plan.frame()?)?.to_string());
+    };
+    let mut words = match plan.frame().and_then(|frame| frame.schedule()) {
+        None => uses_up.words(how_many),
+        Some(_) => "Each run uses up all uploads before it, and counts only those since the last study or other approved job. So any \
+                    other such job on the whole pool thins the series, and is thinned by it."
+            .into(),
+    };
+    if current.state.reserves_drivers(network) {
+        words +=
+            " The quarter of the drivers who are reserved for samples are in its figures, and are not counted as new.";
     }
+    Some(words)
 }
 
 /// Why a study would show nothing, if it were approved now.
@@ -46,17 +64,28 @@ pub enum Futile {
     )]
     UsedUp(u64),
     /// Its bounds on `saved_at` leave out all the new ones.
-    #[error("it could count no upload: none that is not used up was saved {0}. Widen its bounds on saved_at")]
+    #[error("it could count no upload: none that is not used up was saved {0}. Widen its days")]
     OutOfBounds(Days),
+    /// The log would not take its sample.
+    #[error(transparent)]
+    Sample(#[from] BadSample),
+    /// It stands on the whole pool, and several of its runs would be due at once.
+    #[error("its first run would use up the uploads of the other past periods; take a sample, or begin it later")]
+    Belated,
 }
 
 impl Futile {
     /// Fails for a study that needs approval, and whose drivers are none of them new.
-    pub fn check(network: &Network, state: &State, plan: &Plan) -> Result<(), Self> {
-        let is_study = matches!(plan.analysis(), Analysis::Study(_));
+    pub fn check(network: &Network, current: &Snapshot, plan: &Plan) -> Result<(), Self> {
+        let (state, is_study) = (&current.state, matches!(plan.analysis(), Analysis::Study(_)));
+        plan.frame().map_or(Ok(()), |frame| state.check_sample(network, current.tip.moment, frame))?;
         let Some(UsesUp { uploads, since }) = UsesUp::of(network, state, plan).filter(|_| is_study) else {
             return Ok(());
         };
+        if let Some(schedule) = plan.frame().and_then(|frame| frame.schedule()) {
+            let is_due = |period| Schedule::with_grace(period).end <= today(current);
+            return if schedule.periods().nth(1).is_some_and(is_due) { Err(Self::Belated) } else { Ok(()) };
+        }
         let (days, now) = (plan.days(), state.position());
         let begin_in_time = state.saved_on(Days { end: days.end, ..Days::ALL }, now)(Position(since + 1));
         let go_on_till_then = state.saved_on(Days { first: days.first, ..Days::ALL }, now)(now);
@@ -70,6 +99,19 @@ impl Futile {
 
 fn unused(state: &State) -> Extent {
     state.extent().each(state.jobs().used_up().extent, u64::saturating_sub)
+}
+
+/// About how much a study could count. One that stands goes by as long a time as its period, up to now.
+fn countable(network: &Network, current: &Snapshot, plan: &Plan) -> Extent {
+    let (state, frame) = (&current.state, plan.frame());
+    let unreserved = Sample::RANGES - if state.reserves_drivers(network) { Sample::RESERVED } else { 0 };
+    if let Some(period) = frame.and_then(|frame| frame.period()) {
+        let lately = Days { first: today(current).saturating_sub(period.end - period.first), ..Days::ALL };
+        return share(state.unspent(lately).0, frame.and_then(|it| it.sample).map_or(unreserved, |it| it.count));
+    }
+    frame
+        .and_then(|frame| Sampled::of(network, current, frame))
+        .map_or_else(|| share(unused(state), unreserved), |it| it.own)
 }
 
 /// A guess at how much of one question a study would show.
@@ -88,9 +130,10 @@ pub struct Outlook {
 }
 
 impl Outlook {
-    /// That of each question, if the study is audited.
-    pub fn of(network: &Network, state: &State, study: &Study) -> Vec<Self> {
-        let Extent { logbooks, rows, .. } = unused(state);
+    /// That of each question, if the plan is of a study that is audited.
+    pub fn of(network: &Network, current: &Snapshot, plan: &Plan) -> Vec<Self> {
+        let Analysis::Study(study) = plan.analysis() else { return Vec::new() };
+        let Extent { logbooks, rows, .. } = countable(network, current, plan);
         let guesses = study.guesses(NewLogbooks { count: logbooks, rows }, network.parameters().min_drivers);
         let outlook = |((name, cells), Guess { whole_cells, is_thin, advice }): ((&String, usize), Guess)| Self {
             name: name.clone(),

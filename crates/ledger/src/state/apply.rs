@@ -190,6 +190,7 @@ impl State {
             Resolution::AcceptTurnout { after, nodes } => self.registrations.quorum.is(*after, *nodes),
             Resolution::AcceptTerm { era, key } => self.has_accepted_term(*era, *key),
             Resolution::Upgrade { rules, .. } => *rules <= self.rules(),
+            Resolution::Reserve => self.reserves_drivers(network),
             Resolution::SmallCities(list) => list == self.jobs.small_cities(),
             &Resolution::IndexRows { after, rows } => {
                 (self.indexed_rows_changes().checked_sub(1), self.indexed_rows()) == (Some(after), rows)
@@ -222,6 +223,7 @@ impl State {
                 return Err(Rejection::CannotArchive);
             }
             &Resolution::Archive { after, terms } => self.archive_on(after, terms)?,
+            Resolution::Reserve => self.reserve_drivers(),
             _ => Arc::make_mut(&mut self.roster).resolve(resolved),
         }
         let may_ask = |analyst| self.roster.is_analyst(&analyst) || analyst == Routine::analyst();
@@ -330,6 +332,7 @@ impl State {
         partition.save(at, batch, signers)?;
         let present = self.present(network, now);
         let counted = self.note_uploads(network, batch);
+        self.note_sampled_drivers(network, batch);
         Arc::make_mut(&mut self.jobs).note_batch(batch.extent(), &counted, present);
         Ok(Some((History::Partition(batch.partition), Event::Saved { batch: batch.clone(), signers })))
     }
@@ -363,7 +366,16 @@ impl State {
 
     fn ask(&mut self, network: &Network, now: Moment, request: &Signed<JobRequest>) -> Result<Filing, Rejection> {
         let is_routine = self.has(Feature::RoutineQuestions) && request.signer == Routine::analyst();
-        let routine = is_routine.then(|| self.routine().after(network, self, &request.statement)).transpose()?;
+        let id = request.id(network);
+        // Its sample is no longer free, once the log has it.
+        if request.statement.question.frame().is_some()
+            && (self.jobs.get(&id).is_some() || self.jobs.finished(&id).is_some())
+        {
+            return Err(Rejection::Repeated);
+        }
+        let is_a_run = self.check_frame(network, now, request)?;
+        let routine =
+            (is_routine && !is_a_run).then(|| self.routine().after(network, self, &request.statement)).transpose()?;
         // Such jobs take no group's room, or turns.
         let itself = is_routine.then(|| [request.signer].into());
         let vouchers = itself.as_ref().or(self.roster.vouchers(&request.signer)).ok_or(Rejection::UnknownAnalyst)?;
@@ -380,7 +392,8 @@ impl State {
             return Err(Rejection::Barred(crate::Abort::MayHaveRun));
         }
         let (reviewers, present) = (self.reviewers(network), self.present(network, now));
-        Arc::make_mut(&mut self.jobs).ask(request.id(network), request, vouchers, &reviewers, present)?;
+        Arc::make_mut(&mut self.jobs).ask(id, request, vouchers, &reviewers, present)?;
+        self.follow_release(network, id);
         routine.into_iter().for_each(|routine| self.extension.routine = routine);
         Ok(self.publish(Event::Asked(request.clone())))
     }
@@ -426,7 +439,10 @@ impl State {
             return Err(Rejection::BeingOpened);
         }
         let present = self.present(network, now);
-        let version = Arc::make_mut(&mut self.jobs).withdraw(&job, signed.signer, present)?;
+        let has_signed = |job: &&crate::Job| job.approvers(&self.reviewers(network).groups).contains(&signed.signer);
+        let stopped = self.jobs.get(&job).filter(|job| job.stage == crate::Stage::Standing).filter(has_signed);
+        let analyst = stopped.map_or(signed.signer, |job| job.analyst);
+        let version = Arc::make_mut(&mut self.jobs).withdraw(&job, analyst, present)?;
         Ok(self.close(network, now, job, Event::Cancelled { job, version, opened: self.jobs.opened(&job) }))
     }
 
@@ -457,6 +473,7 @@ impl State {
 
     pub(super) fn close(&mut self, network: &Network, now: Moment, job: JobId, end: Event) -> Filing {
         let present = self.present(network, now);
+        self.note_end_of_run(&job);
         self.extension.postponed.remove(&job);
         self.extension.hindered.remove(&job);
         self.extension.third.hindrances.remove(&job);

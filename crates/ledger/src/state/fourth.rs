@@ -25,6 +25,11 @@ pub(crate) struct Fourth {
     pub archive_after_ms: Option<u64>,
     #[borsh(serialize_with = "crate::sparse::write", deserialize_with = "crate::sparse::read")]
     pub guesses: Arc<Guesses>,
+    /// Only where there are editions.
+    #[borsh(serialize_with = "crate::sparse::write", deserialize_with = "crate::sparse::read")]
+    pub samples: Arc<crate::sample::Samples>,
+    /// By the standing study's job.
+    pub series: Arc<std::collections::BTreeMap<crate::JobId, crate::Series>>,
 }
 
 impl State {
@@ -39,6 +44,7 @@ impl State {
         self.archiving().map_or(Ok(()), |_| self.jobs.write_readings(writer))?;
         let mut summarised = self.partitions().filter(|it| it.summaries.has_begun());
         summarised.try_for_each(|partition| partition.summaries.fourth.serialize(writer))?;
+        crate::sparse::write(&self.jobs.reserve, writer)?;
         let mut archiving = self.partitions().filter(|_| self.archiving().is_some());
         archiving.try_for_each(|partition| partition.archive.serialize(writer))
     }
@@ -51,6 +57,7 @@ impl State {
         for partition in self.partitions.iter_mut().filter(|it| it.summaries.has_begun()) {
             Arc::make_mut(partition).summaries.fourth = BorshDeserialize::deserialize_reader(reader)?;
         }
+        Arc::make_mut(&mut self.jobs).reserve = crate::sparse::read(reader)?;
         for partition in self.partitions.iter_mut().filter(|_| self.fourth.archive_after_ms.is_some()) {
             Arc::make_mut(partition).archive = BorshDeserialize::deserialize_reader(reader)?;
         }

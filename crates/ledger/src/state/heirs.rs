@@ -75,7 +75,8 @@ impl State {
             });
             if self.has(Feature::DroppedAnswers) && network.parameters().has_editions() {
                 let kept = Version { position: restart.position, extent: self.extent(), since: None };
-                Arc::make_mut(&mut self.jobs).assume_answered(kept);
+                let spends_samples = self.has(Feature::Samples);
+                Arc::make_mut(&mut self.jobs).assume_answered(kept, spends_samples);
             }
         }
         (self.position, self.searches) = (restart.resumed(), searches.into());

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use super::State;
 use super::apply::Filing;
 use crate::review::Reviewers;
-use crate::{Answer, Approval, Event, JobId, Moment, Network, Outcome, Rejection, Signed};
+use crate::{Answer, Approval, Event, JobId, Moment, Network, Outcome, Rejection, Signed, Stage};
 
 impl State {
     pub(super) fn reviewers(&self, network: &Network) -> Reviewers {
@@ -23,7 +23,12 @@ impl State {
             return Err(Rejection::UnknownGroup);
         }
         approval.verify(network)?;
+        let Approval(id) = approval.statement;
+        // Another study may have taken its sample since it was asked.
+        let held = self.jobs.get(&id).filter(|job| job.stage == Stage::Held);
+        held.and_then(|job| job.request.question.frame()).map_or(Ok(()), |it| self.check_sample(network, now, it))?;
         Arc::make_mut(&mut self.jobs).approve(approval.signer, approval.statement, &reviewers, present)?;
+        self.follow_release(network, id);
         Ok(self.publish(Event::Approved(approval.clone())))
     }
 

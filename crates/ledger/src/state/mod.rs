@@ -20,7 +20,9 @@ mod registering;
 mod restoring;
 mod retiring;
 mod salvaging;
+mod sampling;
 mod slotting;
+mod standing;
 mod third;
 mod upgrade;
 

@@ -192,7 +192,9 @@ fn the_state_does_not_grow_with_drivers_or_with_a_fickle_member() {
         log.save(batch * 5..batch * 5 + 5, &[0, 1, 2, 3][..3 + batch as usize % 2]);
     }
     let (_, last) = log.state.unconfirmed(History::Partition(FIRST)).last().unwrap();
-    assert!(borsh::object_length(&log.state).unwrap() - borsh::object_length(last).unwrap() < 4286);
+    // The bits that count the drivers of samples take as much for one driver as for any number.
+    let (size, of_samples) = (borsh::object_length(&log.state).unwrap(), 32 * 64 + 16);
+    assert!(size - borsh::object_length(last).unwrap() - of_samples < 4286);
     assert_eq!(holders(&log), [0, 1, 2]);
 }
 

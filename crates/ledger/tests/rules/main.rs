@@ -27,6 +27,7 @@ mod replay;
 mod resolutions;
 mod retries;
 mod salvaging;
+mod samples;
 mod schedule;
 mod slots;
 mod small_cities;

@@ -10,9 +10,9 @@ use crate::disclosure::{classify, is_standard_fraction};
 use crate::lower::Counts;
 use crate::regression::Wording;
 use crate::{
-    Answer, Class, Expr, Filter, Fit, Grouping, HELD_OUT, Measure, NamedAnswer, NamedQuestion, Outputs, Question,
-    QuestionOutputs, Refusal, Regression, RegressionAudit, Review, Schema, StandardErrors, StudyAnswer, StudyAudit,
-    StudyOutputs, Table, TableAudit, Verdict,
+    Answer, Class, Expr, Filter, Fit, Frame, Grouping, HELD_OUT, Measure, NamedAnswer, NamedQuestion, Outputs,
+    Question, QuestionOutputs, Refusal, Regression, RegressionAudit, Review, Schema, StandardErrors, StudyAnswer,
+    StudyAudit, StudyOutputs, Table, TableAudit, Verdict,
 };
 
 const MAX_QUESTIONS: usize = 32;
@@ -24,6 +24,7 @@ pub struct Study {
     schema: Schema,
     names: Vec<String>,
     pub(super) plans: Vec<Plan>,
+    pub(super) frame: Option<Frame>,
     /// Where there are reviewers, what decides which figures are shown. Some trips are then [held out](HELD_OUT).
     pub audit: Option<StudyAudit>,
 }
@@ -97,9 +98,10 @@ fn verdicts(table: &Table) -> Option<&[Vec<Verdict>]> {
 }
 
 impl Plan {
-    pub(super) fn of_study(schema: &Schema, questions: &[NamedQuestion], reviewers: u32) -> Result<Self, Refusal> {
-        let (asks, study) =
-            bounded(questions, || Study::new(schema, questions, reviewers).map(|study| (study.description(), study)))?;
+    pub(super) fn of_study(schema: &Schema, question: &Question, reviewers: u32) -> Result<Self, Refusal> {
+        let (asks, study) = bounded(question.named_questions(), || {
+            Study::new(schema, question, reviewers).map(|study| (study.description(), study))
+        })?;
         let template = Vec::from_iter(study.plans.iter().map(Self::template)).join("\n");
         let days = study.plans[0].days;
         let analysis = Analysis::Study(study.into());
@@ -121,8 +123,8 @@ impl Plan {
     pub fn check_meaning(asked: &Schema, now: &Schema, question: &Question) -> Result<(), Refusal> {
         if asked.cities() == now.cities() {
             return Ok(());
-        } else if let Question::Study(questions) = question {
-            return questions.iter().try_for_each(|it| Self::check_meaning(asked, now, &it.question));
+        } else if question.is_study() {
+            return question.named_questions().iter().try_for_each(|it| Self::check_meaning(asked, now, &it.question));
         }
         let read = |schema| {
             let plan = Self::new(schema, question)?;
@@ -162,21 +164,24 @@ pub(super) fn bounded<T>(questions: &[NamedQuestion], work: impl FnOnce() -> Res
         Refusal::at_most(MAX_NAME_CHARACTERS, name.chars().count(), "characters in one name")?;
         if name.trim().is_empty() || !seen.insert(name) {
             return Err(Refusal::Study("each question needs a name of its own").of(name));
-        } else if let Question::Study(_) = question {
+        } else if question.is_study() {
             return Err(Refusal::Study("a study may not have another within it").of(name));
         }
     }
-    // The log counts the kind's byte too.
+    // The log counts the kind's byte too, and no frame.
     Refusal::at_most(MAX_TEXT_BYTES, borsh::object_length(&(0_u8, questions)).unwrap_or(usize::MAX), "bytes")?;
     stacker::grow(STACK, || metered(FOR_A_STUDY, work))
 }
 
 impl Study {
-    fn new(schema: &Schema, questions: &[NamedQuestion], reviewers: u32) -> Result<Self, Refusal> {
+    fn new(schema: &Schema, study: &Question, reviewers: u32) -> Result<Self, Refusal> {
+        let (questions, frame) = (study.named_questions(), study.frame());
+        frame.iter().try_for_each(Frame::check)?;
         let (mut plans, mut subqueries) = (Vec::new(), 0);
         for NamedQuestion { name, question } in questions {
             let mut plan = || {
                 let mut plan = Plan::bounded(question, || Plan::unmetered(schema, question, Counts::Added))?;
+                frame.iter().try_for_each(|frame| plan.confine_to(frame))?;
                 let drops_thin = matches!(&plan.analysis, Analysis::Regression(it) if it.drops_thin);
                 if reviewers > 0 {
                     // None is standard without the trips that are held out.
@@ -201,7 +206,8 @@ impl Study {
         }
         let mut analyses = Vec::from_iter(plans.iter_mut().map(|plan| &mut plan.analysis));
         let audit = (reviewers > 0).then(|| StudyAudit::new(schema, &mut analyses)).transpose()?;
-        Ok(Self { schema: schema.clone(), names: questions.iter().map(|it| it.name.clone()).collect(), plans, audit })
+        let names = questions.iter().map(|it| it.name.clone()).collect();
+        Ok(Self { schema: schema.clone(), names, plans, frame, audit })
     }
 
     /// Those of its questions, in order.
@@ -232,8 +238,8 @@ impl Study {
     /// What it asks and would publish, a sentence or two a line.
     fn description(&self) -> Vec<String> {
         let mut glossary = Glossary::new(&self.schema);
-        let days = Some(self.plans[0].days).filter(|&days| days != crate::Days::ALL);
-        let mut lines = Vec::from_iter(days.map(|days| format!("It takes only the trips that were saved {days}.")));
+        let unframed = Frame { sample: None, when: crate::When::Saved(self.plans[0].days) };
+        let mut lines = self.frame.unwrap_or(unframed).description();
         for ((name, plan), number) in self.names.iter().zip(&self.plans).zip(1..) {
             lines.push(format!("Question {number}, named {name:?}. {}", glossary.question(&plan.analysis)));
             lines.extend(glossary.is_abridged.then(|| format!("Question {number} in full: {}", plan.asks.join(" "))));

@@ -1,0 +1,110 @@
+//! Which samples the log takes, and what they hold.
+
+use std::sync::Arc;
+
+use ledgerline_query::{Days, Frame, Sample};
+
+use super::State;
+use crate::dating::DAY_MS;
+use crate::sample::{FEWEST_IN_A_SAMPLE, Held};
+use crate::{BadSample, Batch, Declaration, Extent, Feature, Job, Moment, Network, Position, Ranges, Sampling};
+
+impl State {
+    /// Whether a quarter of the drivers are kept for samples.
+    pub fn reserves_drivers(&self, network: &Network) -> bool {
+        self.jobs.reserve.holds(network.parameters())
+    }
+
+    /// That of a job that is admitted. It never changes.
+    pub fn sampling(&self, network: &Network, job: &Job) -> Sampling {
+        let sample = job.request.question.frame().and_then(|frame| frame.sample);
+        let Some(version) = job.stage.version().filter(|it| it.since.is_some()).map(|it| it.position) else {
+            return Sampling { sample, ..Sampling::default() };
+        };
+        let Some(sample) = sample else {
+            let is_reserved = self.jobs.reserve.holds_at(network.parameters(), version);
+            let spares_reserved = is_reserved && job.request.declaration != Declaration::Rates;
+            return Sampling { spares_reserved, ..Sampling::default() };
+        };
+        let all = &self.fourth.samples.held;
+        let saved = all.iter().find(|it| it.version == version).map(|own| own.saved.clone()).unwrap_or_default();
+        let earlier = all.iter().filter(|it| it.version < version && it.sample.meets(sample) && it.saved.meets(&saved));
+        Sampling {
+            sample: Some(sample),
+            earlier: earlier.cloned().collect(),
+            saved: Some(saved),
+            spares_reserved: false,
+        }
+    }
+
+    /// Checks that a study's sample, if it has one, could be admitted now.
+    pub fn check_sample(&self, network: &Network, now: Moment, frame: Frame) -> Result<(), BadSample> {
+        let Some(sample) = frame.sample else { return Ok(()) };
+        let (drivers, stands) = (self.fourth.samples.drivers_in(sample), frame.schedule().is_some());
+        if !self.reserves_drivers(network) {
+            Err(BadSample::NoReserve)
+        } else if drivers < FEWEST_IN_A_SAMPLE && network.parameters().has_editions() {
+            Err(BadSample::TooFew(drivers as u8))
+        } else if !stands && frame.saved().end > today(now) {
+            Err(BadSample::NotEnded)
+        } else if self.claims().any(|(other, days)| other.meets(sample) && days.meets(frame.reach())) {
+            Err(BadSample::Claimed)
+        } else if !stands && self.unspent(frame.saved()).1[places(sample)].iter().all(|own| own.rows == 0) {
+            Err(BadSample::UsedUp)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// What all drivers saved on some days; and for each reserved range, how much of that was saved at times whose uploads a sample
+    /// could still count there. The range has about a 128th of it.
+    pub fn unspent(&self, days: Days) -> (Extent, [Extent; Sample::RESERVED as usize]) {
+        let (all, intake) = (self.positions_on(days, self.next()), self.jobs.intake());
+        let own =
+            |range: usize| intake.within(&self.fourth.samples.free(range as u8, &all), self.jobs.reserve.spent.extent);
+        (intake.within(&all, Extent::default()), std::array::from_fn(own))
+    }
+
+    /// The ranges and the days that standing studies are yet to take.
+    pub fn claims(&self) -> impl Iterator<Item = (Sample, Days)> {
+        self.standing().filter_map(|(_, frame, series)| {
+            let next = series.to_come(frame.schedule()?).next()?;
+            Some((frame.sample?, Days { first: next.first, ..frame.reach() }))
+        })
+    }
+
+    pub(super) fn reserve_drivers(&mut self) {
+        let (at, jobs) = (self.next(), Arc::make_mut(&mut self.jobs));
+        (jobs.reserve.resolved, jobs.reserve.spent) = (Some(at), jobs.used_up());
+    }
+
+    /// Has the sample of a study that is admitted just now hold its uploads.
+    pub(super) fn hold(&mut self, sample: Sample, days: Days) {
+        let held = Held { version: self.next(), sample, saved: self.positions_on(days, self.next()) };
+        Arc::make_mut(&mut Arc::make_mut(&mut self.fourth.samples).held).push(held);
+    }
+
+    /// Drivers are counted before any are reserved, so that a resolution has effect at once.
+    pub(super) fn note_sampled_drivers(&mut self, network: &Network, batch: &Batch) {
+        if self.has(Feature::Samples) && network.parameters().has_editions() {
+            let samples = Arc::make_mut(&mut self.fourth.samples);
+            batch.uploads.iter().filter(|it| !it.runs.is_empty()).for_each(|it| samples.note(&it.driver));
+        }
+    }
+
+    /// The positions before a version of which [`Self::saved_on`] holds.
+    fn positions_on(&self, days: Days, version: Position) -> Ranges {
+        let (is_on, mut found) = (self.saved_on(days, version), Ranges::default());
+        let starts = Vec::from_iter(self.changes_of_day(version).range(..version).copied().chain([version]));
+        starts.windows(2).filter(|pair| is_on(pair[0])).for_each(|pair| found.insert(pair[0].0..pair[1].0));
+        found
+    }
+}
+
+pub(super) fn today(now: Moment) -> u32 {
+    (now.unix_ms() / DAY_MS) as u32
+}
+
+fn places(sample: Sample) -> std::ops::Range<usize> {
+    sample.first.into()..sample.ranges().end.into()
+}
