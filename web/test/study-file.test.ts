@@ -6,7 +6,7 @@ import { test } from "node:test";
 import { Refusal } from "../src/pool/trouble.ts";
 import { readStudy } from "../src/research/study-file.ts";
 
-const read = (text: BlobPart) => readStudy(new Blob([text]));
+const read = async (text: BlobPart) => (await readStudy(new Blob([text]))).study;
 
 test("the example is read whole", async () => {
   const text = readFileSync("../examples/pay-study.toml", "utf8");
@@ -19,12 +19,22 @@ test("a file from Notepad reads like a clean one", async () => {
   ]);
 });
 
+test("a heading's dates may be text or TOML's own", async () => {
+  const text = 'saved = [2027-05-20, "2027-08-14"]\nsample = "1/16"\n[[question]]\nname = "A"\nsql = "x"';
+  const { heading } = await readStudy(new Blob([text]));
+  assert.deepEqual(heading, { saved: ["2027-05-20", "2027-08-14"], sample: "1/16" });
+});
+
 test("nothing in a file is passed over", async () => {
   const one = '[[question]]\nname = "A"\n';
   for (const [text, cause] of [
     ["", /needs a \[\[question]]/],
     ['[question]\nname = "A"', /needs a \[\[question]]/],
     [`${one}sql = "x"\n[[questions]]`, /“questions”/],
+    [`every = "day"\n${one}sql = "x"`, /"week" or "month"/],
+    [`sample = 0.5\n${one}sql = "x"`, /"1\/16"/],
+    [`saved = [2027-05-20T10:00:00, 2027-05-21]\n${one}sql = "x"`, /saved as/],
+    [`${one}sql = "x"\nevery = "week"`, /Question 1 .*“every”/],
     [`${one}sql = SELECT`, /Line 3/],
     [`${one}formula = "a ~ b"\nwere = "c"`, /Question 1 .*“were”/],
     [`${one}sql = "x"\nwhere = ""`, /either sql/],

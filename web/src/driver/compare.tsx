@@ -9,6 +9,7 @@ import { Bar } from "../ui/parts.tsx";
 import { asksPayByCity } from "../ui/titles.ts";
 import { moment, money, named } from "../ui/words.ts";
 import { Doing, useLoaded } from "../ui/work.tsx";
+import { Trend } from "./trend.tsx";
 
 const MOST_CITIES = 3;
 
@@ -50,6 +51,7 @@ export function Compare({ pool, trips }: { pool: Pool; trips: Trip[] }) {
           )}
         </p>
       )}
+      <Trend pool={pool} cities={chief.map(([{ city }]) => city)} />
     </section>
   );
 }

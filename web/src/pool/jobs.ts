@@ -5,8 +5,10 @@ import { randomBytes } from "@noble/hashes/utils.js";
 import { type Bytes, hex, join, list, option, text, u8, u32, u64, unhex } from "../sharing/borsh.ts";
 import { digest } from "../sharing/digest.ts";
 import { publicKey, sign } from "../sharing/keys.ts";
+import { type Frame, type Heading, encodeFrame } from "./frame.ts";
 import { json } from "./gateways.ts";
 import type { Pool } from "./pool.ts";
+import { progressOf } from "./series.ts";
 import type { Selection } from "./testimony.ts";
 import { Refusal, Trouble, type Watch, backoff, sleep } from "./trouble.ts";
 
@@ -19,7 +21,7 @@ export type Question = { sql: string } | { regression: { formula: string; filter
 export type NamedQuestion = Question & { name: string };
 
 /** What a job may ask. */
-export type Logged = Question | { study: NamedQuestion[] };
+export type Logged = Question | ({ study: NamedQuestion[] } & Frame);
 
 /** An exact fraction is text, "p/q", and so is a whole number that a float would round. */
 export type Value = string | number | boolean | null | Value[];
@@ -81,7 +83,7 @@ export type Excluded =
   | { reason: "decree"; partition: number; after: number };
 
 /** Which trips an answer takes, and whose drivers count: crates/client/src/analyst/caveats.rs. */
-export interface Caveats {
+export interface Caveats extends Frame {
   version: number;
   since: number | null;
   counts_only_new: boolean;
@@ -102,6 +104,8 @@ export type Job =
   | { stage: "held"; reason: string }
   | { stage: "waiting"; lacking: number; due_ms: number; last_version: number | null }
   | { stage: "queued" }
+  // It is a standing study that has been approved, and may have ended.
+  | { stage: "standing" }
   // Its version is left unread, since a decree can still change it.
   | { stage: "running"; rounds_done: number }
   | { stage: "refused"; reason: string }
@@ -127,9 +131,16 @@ export interface Cost {
   weight: number;
   /** Its class, encoded, in hex. If it is false, the job is only held or refused. */
   declaration: string;
+  /** What a study's heading comes to now. */
+  frame?: Frame | null;
+  /** Why a study would show nothing, if it would. */
+  futile?: string | null;
   /** Padding included. */
   rows: number;
 }
+
+/** The first two classes are the standard ones: crates/ledger/src/review.rs. */
+export const needsReview = ({ declaration }: Cost) => !["00", "01"].includes(declaration);
 
 export interface JobRequest {
   question: Logged;
@@ -166,15 +177,19 @@ export function signRequest(network: string, key: Bytes, asked: JobRequest) {
 }
 
 export function encode(question: Logged): Bytes {
-  if ("study" in question) return join(u8(2), list(question.study.map((it) => join(text(it.name), encode(it)))));
+  if ("study" in question) {
+    const [study, frame] = [list(question.study.map((it) => join(text(it.name), encode(it)))), encodeFrame(question)];
+    return frame ? join(u8(3), study, frame) : join(u8(2), study);
+  }
   if ("sql" in question) return join(u8(0), text(question.sql));
   const { formula, filter, errors } = question.regression;
   return join(u8(1), text(formula), option(filter, text), u8(ERRORS.indexOf(errors)));
 }
 
-export const explain = (pool: Pool, watch: Watch, question: Logged) =>
+export const explain = (pool: Pool, watch: Watch, question: Logged, heading: Heading = {}) =>
   pool.persist(watch, async (): Promise<Cost> => {
-    const found = await pool.askAny<Omit<Cost, "rows"> | { refused: string }>({ about: "cost", question });
+    const matter = { about: "cost", question, ...(Object.keys(heading).length > 0 && { heading }) } as const;
+    const found = await pool.askAny<Omit<Cost, "rows"> | { refused: string }>(matter);
     if ("refused" in found) throw new Refusal(`This cannot be asked: ${found.refused}`);
     return { ...found, rows: (await pool.bulletin()).partitions.reduce((sum, { rows }) => sum + rows, 0) };
   });
@@ -211,6 +226,7 @@ export function cancel(pool: Pool, watch: Watch, key: Bytes, job: string): Promi
   return pool.persist(watch, async () => {
     await pool.gateways.call("cancellations", join(unhex(job), publicKey(key), signature), json);
     const { stage } = await standing(pool, job);
+    if (stage === "standing" && (await progressOf(pool, job, true)).next_run === null) return false;
     if (stage !== "done" && stage !== "refused") throw new Trouble("waiting");
     return stage === "refused";
   });
@@ -219,7 +235,9 @@ export function cancel(pool: Pool, watch: Watch, key: Bytes, job: string): Promi
 /** A decree can drop what only t+1 members have seen. So that a job is held, or has no answer, is taken only from 2t+1. */
 async function standing(pool: Pool, job: string): Promise<Job> {
   const found = await pool.askAny<Job>({ about: "job", job });
-  return ["held", "waiting", "refused"].includes(found.stage) ? pool.askAny<Job>({ about: "job", job }, true) : found;
+  return ["held", "waiting", "refused", "standing"].includes(found.stage)
+    ? pool.askAny<Job>({ about: "job", job }, true)
+    : found;
 }
 
 /** Members who are a moment behind do not know a new job yet. If so many replies in a row do not, that is not why. */
@@ -231,7 +249,7 @@ export async function follow(pool: Pool, watch: Watch, job: string, report: (job
     const found = await pool.persist(watch, () => standing(pool, job));
     report(found);
     unknown = found.stage === "unknown" ? unknown + 1 : 0;
-    if (found.stage === "done" || found.stage === "refused" || unknown === MOST_UNKNOWN) return;
+    if (["done", "refused", "standing"].includes(found.stage) || unknown === MOST_UNKNOWN) return;
     await sleep(backoff(tries / 4, 150, 2000), watch.signal);
   }
 }
@@ -248,11 +266,13 @@ export async function latestJobs(
   return { jobs: [...first.jobs, ...jobs], earlier };
 }
 
-/** An open job of the analyst's that asks just what a draft does. */
+/** An open job of the analyst's that asks just what a draft does, if perhaps of a sample's other ranges. */
 export async function alreadyOpen(pool: Pool, key: Bytes, { question, version }: Draft): Promise<string | undefined> {
-  for (const stage of ["held", "waiting", "admitted"] as const) {
+  const unplaced = (it: Logged): Logged =>
+    "study" in it && it.ranges ? { ...it, ranges: [0, it.ranges[1] - it.ranges[0]] } : it;
+  for (const stage of ["held", "waiting", "admitted", "standing"] as const) {
     const { jobs } = await latestJobs(pool, { analyst: hex(publicKey(key)), stage }, Infinity);
-    const same = jobs.find((it) => it.named === version && isSame(it.question, question));
+    const same = jobs.find((it) => it.named === version && isSame(unplaced(it.question), unplaced(question)));
     if (same) return same.job;
   }
 }

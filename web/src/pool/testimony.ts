@@ -9,17 +9,18 @@ import { Trouble } from "./trouble.ts";
 
 export interface Selection {
   analyst?: string;
-  stage?: "held" | "waiting" | "admitted" | "finished";
+  stage?: "held" | "waiting" | "admitted" | "standing" | "finished";
   /** A job's `record`. */
   before?: number;
 }
 
 export type Matter =
   | { about: "uploads"; driver: string; from: number }
-  | { about: "cost"; question: object }
+  | { about: "cost"; question: object; heading?: object }
+  | { about: "standing" }
   | ({ about: "jobs" } & Selection)
   | { about: "search"; text: string }
-  | { about: "job" | "brief" | "earlier"; job: string };
+  | { about: "job" | "brief" | "earlier" | "series"; job: string };
 
 export interface Asked {
   matter: Matter;

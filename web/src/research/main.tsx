@@ -1,9 +1,10 @@
 // The researcher's page.
 
 import { useState } from "preact/hooks";
-import { type Cost, type Draft, type Logged, alreadyOpen, ask, cancel, explain } from "../pool/jobs.ts";
+import type { Heading } from "../pool/frame.ts";
+import { type Cost, type Draft, type Logged, alreadyOpen, ask, cancel, explain, needsReview } from "../pool/jobs.ts";
 import type { Pool } from "../pool/pool.ts";
-import type { Watch } from "../pool/trouble.ts";
+import { Refusal, type Watch } from "../pool/trouble.ts";
 import type { Bytes } from "../sharing/borsh.ts";
 import { Outcome } from "../ui/outcome.tsx";
 import { Arrival, Figures, Tabs, useTab } from "../ui/parts.tsx";
@@ -65,23 +66,33 @@ function Asking({ pool, secret: key }: { pool: Pool; secret?: Bytes }) {
   const [costed, setCosted] = useState<Plan>();
   const [doing, setDoing] = useState("");
   const typed = useVersion();
-  const pose = async (watch: Watch, question: Logged, run: boolean, version: number | null) => {
+  const pose = async (watch: Watch, written: Logged, run: boolean, version: number | null, heading?: Heading) => {
     setDoing("Planning it…");
     setCosted(undefined);
     if (run) setPlan(undefined);
-    const planned = { question, version, withoutLost, cost: await explain(pool, watch, question) };
+    const cost = await explain(pool, watch, written, heading);
+    const question = { ...written, ...cost.frame };
+    const planned = { question, version, withoutLost, cost };
     if (!run || !key) return setCosted(planned);
     setDoing("Putting your question in the log…");
     setPlan(planned);
     const draft = draftOf(planned);
-    // Of two studies alike, the first to be approved would use up the other's drivers.
-    const open = "study" in question ? await pool.persist(watch, () => alreadyOpen(pool, key, draft)) : undefined;
+    // Of two alike, the first to be approved would use up the other's drivers.
+    const open = needsReview(cost) ? await pool.persist(watch, () => alreadyOpen(pool, key, draft)) : undefined;
+    if (!open && cost.futile) throw new Refusal(`Nothing was sent, since ${cost.futile}.`);
     setPlan({ ...planned, job: open ?? (await ask(pool, watch, key, draft)) });
   };
-  const submit = (question: Logged, run: boolean) => {
+  const submit = (question: Logged, run: boolean, heading?: Heading) => {
     if (!typed.isValid) return;
     setIsStudy("study" in question);
-    work.start((watch) => pose(watch, question, run, typed.position));
+    // A mistake in the next question must not lose a job that reviewers may be reading.
+    const kept = plan?.job && needsReview(plan.cost) ? plan : undefined;
+    work.start((watch) =>
+      pose(watch, question, run, typed.position, heading).catch((error) => {
+        if (kept && !watch.signal.aborted) setPlan(kept);
+        throw error;
+      }),
+    );
   };
   // A job that was answered before it could be cancelled is not asked again, or both answers would be published.
   const giveUp = (version?: number) =>
@@ -149,7 +160,7 @@ function Asking({ pool, secret: key }: { pool: Pool; secret?: Bytes }) {
   );
 }
 
-function Costs({ question, cost }: { question: Logged; cost: Cost }) {
+function Costs({ question, cost, job }: Plan) {
   const figures: [string, string][] = [
     [whole(cost.rows), "rows, padding included"],
     [whole(cost.rounds), cost.rounds === 1 ? "pass over them" : "passes over them"],
@@ -160,6 +171,7 @@ function Costs({ question, cost }: { question: Logged; cost: Cost }) {
       <h2>What it costs and publishes</h2>
       <code>{wording(question)}</code>
       <Figures figures={figures} />
+      {cost.futile && !job && <p class="notice warn">It would be refused now, since {cost.futile}.</p>}
       <ul>
         {cost.plan.map((line) => (
           <li>{line}</li>

@@ -2,21 +2,22 @@
 
 import type { ComponentChildren } from "preact";
 import { useState } from "preact/hooks";
-import type { Logged, NamedQuestion } from "../pool/jobs.ts";
+import type { Heading } from "../pool/frame.ts";
+import type { Logged } from "../pool/jobs.ts";
 import { Doing, useWork } from "../ui/work.tsx";
-import { readStudy } from "./study-file.ts";
+import { type StudyFile, readStudy } from "./study-file.ts";
 
 interface Props {
   mayRun: boolean;
   busy: boolean;
-  onSubmit(study: Logged, run: boolean): void;
+  onSubmit(study: Logged, run: boolean, heading: Heading): void;
   /** What goes under its buttons. */
   children: ComponentChildren;
 }
 
 export function StudyPicker({ mayRun, busy, onSubmit, children }: Props) {
   const work = useWork();
-  const [chosen, setChosen] = useState<{ name: string; study: NamedQuestion[] }>();
+  const [chosen, setChosen] = useState<{ name: string } & StudyFile>();
   const read = (input: HTMLInputElement) => {
     const file = input.files?.[0];
     if (!file) return;
@@ -24,8 +25,8 @@ export function StudyPicker({ mayRun, busy, onSubmit, children }: Props) {
     input.value = "";
     setChosen(undefined);
     work.start(async ({ signal }) => {
-      const study = await readStudy(file);
-      if (!signal.aborted) setChosen({ name: file.name, study });
+      const read = await readStudy(file);
+      if (!signal.aborted) setChosen({ name: file.name, ...read });
     });
   };
   return (
@@ -44,13 +45,18 @@ export function StudyPicker({ mayRun, busy, onSubmit, children }: Props) {
             ))}
           </ol>
           <p class="faint">
-            Under review you get one go. Once approved, a study uses up all uploads so far, even if you cancel it.
+            Under review you get one go. Once approved, a study uses up{" "}
+            {chosen.heading.sample ? "its sample" : "all uploads so far"}, even if you cancel it.
           </p>
           <div class="row">
-            <button class="main" disabled={!mayRun || busy} onClick={() => onSubmit({ study: chosen.study }, true)}>
+            <button
+              class="main"
+              disabled={!mayRun || busy}
+              onClick={() => onSubmit({ study: chosen.study }, true, chosen.heading)}
+            >
               Run the study
             </button>
-            <button disabled={busy} onClick={() => onSubmit({ study: chosen.study }, false)}>
+            <button disabled={busy} onClick={() => onSubmit({ study: chosen.study }, false, chosen.heading)}>
               See the study's cost first
             </button>
           </div>

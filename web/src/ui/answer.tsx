@@ -41,18 +41,19 @@ export const kindOf = (errors: Errors) =>
 
 type Shown = Rows & { meanings?: Meanings; source?: Source };
 
-const figuresOf = ({ columns, key_columns }: Rows) => [...columns.keys()].filter((at) => !key_columns.includes(at));
+export const figuresOf = ({ columns, key_columns }: Rows) =>
+  [...columns.keys()].filter((at) => !key_columns.includes(at));
 
 const heading = ({ columns, meanings }: Shown, column: number) =>
   (meanings && columnName(meanings[column] ?? "")) ?? columns[column];
 
-const isNumeric = ({ types }: Rows, column: number) => ["integer", "fraction", "float"].includes(types[column]);
+export const isNumeric = ({ types }: Rows, column: number) => ["integer", "fraction", "float"].includes(types[column]);
 
 /** Drivers read a slug such as new-york as a name. In a number, a date or a range, a hyphen means something. */
 const label = (text: string, meanings?: Meanings) =>
   meanings && /^\p{L}+(-\p{L}+)*$/u.test(text) ? named(text) : text;
 
-function shown(answer: Shown, value: Value, column: number): string {
+export function shown(answer: Shown, value: Value, column: number): string {
   if (Array.isArray(value)) return value.map((item) => shown(answer, item, column) || t("withheld")).join(", ");
   if (value === null || typeof value === "boolean" || !isNumeric(answer, column))
     return label(String(value ?? ""), answer.meanings);
@@ -80,6 +81,16 @@ function filed(answer: Rows): Lines {
   return [
     [...columns, ...counted.map((column) => `n(${columns[column]})`)],
     ...rows.map((row, at) => [...row, ...counted.map((column) => n[at][column] ?? "withheld")]),
+  ];
+}
+
+/** Those of either kind of answer. */
+export function linesOf(answer: Rows | Fit, errors: Errors): Lines {
+  if ("rows" in answer) return filed(answer);
+  const { terms, coef, se, coef_bound } = answer;
+  return [
+    ["term", "coefficient", "standard_error", "se_type", "bound_on_rounding"],
+    ...(terms ?? Object.keys(coef)).map((term) => [term, decimal(coef[term]), se[term], errors, coef_bound[term] ?? 0]),
   ];
 }
 
@@ -228,10 +239,6 @@ function Terms({ source, ...fit }: Fit & { se_type: Errors; source?: Source }) {
     se[term]?.toPrecision(3) ?? missing(term),
   ]);
   const isExact = Object.keys(coef_bound).length === 0;
-  const file = (): Lines => [
-    ["term", "coefficient", "standard_error", "se_type", "bound_on_rounding"],
-    ...terms.map(([term, value]) => [term, decimal(value), se[term], se_type, coef_bound[term] ?? 0]),
-  ];
   return (
     <>
       <Figures
@@ -264,7 +271,7 @@ function Terms({ source, ...fit }: Fit & { se_type: Errors; source?: Source }) {
       )}
       {!isExact && <p class="faint">{t("These coefficients rest on rounding. The file bounds the error of each.")}</p>}
       {rounded.includes("residuals") && <p class="faint">{t("The standard errors rest on rounding.")}</p>}
-      {downloads("coefficients", file, { ...fit, terms: undefined }, source)}
+      {downloads("coefficients", () => linesOf(fit, se_type), { ...fit, terms: undefined }, source)}
     </>
   );
 }

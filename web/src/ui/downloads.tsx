@@ -1,5 +1,6 @@
 // An answer's files. They outlive the page, so each says what it is an answer of.
 
+import { fieldsOf } from "../pool/frame.ts";
 import type { Caveats } from "../pool/jobs.ts";
 import { type Cell, csv } from "./csv.ts";
 import { t } from "./language.ts";
@@ -22,14 +23,21 @@ function fileName(kind: string, { job, version, interim, study }: Source): strin
 }
 
 /** What every row of the CSV ends with. */
-function marks({ job, version, interim, study }: Source): Record<string, Cell> {
+function marks({ job, version, interim, study, sample, saved, period }: Source): Record<string, Cell> {
   if (interim) return { interim_version: version };
-  return study ? { question: study.name, job, version, held_out: study.held_out } : {};
+  // A spreadsheet would take a bare 1/16 for a date.
+  const frame = {
+    ...(sample && { sample: `${sample} of the drivers` }),
+    ...(saved && { saved_from: saved[0], saved_to: saved[1] }),
+    ...(period && { period }),
+  };
+  return study ? { question: study.name, job, version, held_out: study.held_out, ...frame } : {};
 }
 
-function fields({ job, version, since, counts_only_new, interim, excluded, may_be_misdated, study }: Source) {
-  const interim_version = interim ? version : undefined;
-  return { job, version, since, counts_only_new, interim, interim_version, excluded, may_be_misdated, ...study };
+function fields(source: Source) {
+  const { job, version, since, counts_only_new, interim, excluded, may_be_misdated, study } = source;
+  const [interim_version, ofStudy] = [interim ? version : undefined, { ...study, ...fieldsOf(source) }];
+  return { job, version, since, counts_only_new, interim, interim_version, excluded, may_be_misdated, ...ofStudy };
 }
 
 /** The CSV is for spreadsheets. The JSON has the exact fractions and labels, as the command prints them. */

@@ -6,7 +6,8 @@ import { type Earlier, type Excluded, type Job, type Logged, type Rows, follow }
 import type { Pool } from "../pool/pool.ts";
 import { Answer, LastPublished } from "./answer.tsx";
 import { t } from "./language.ts";
-import { StudyAnswers } from "./study.tsx";
+import { Series } from "./series.tsx";
+import { Framing, StudyAnswers } from "./study.tsx";
 import type { Meanings } from "./titles.ts";
 import { moment } from "./words.ts";
 import { Doing, useLoaded } from "./work.tsx";
@@ -133,12 +134,17 @@ export function Outcome({
           <button onClick={() => onCancel()}>Cancel this question</button>
         </div>
       )}
-      {state && !["done", "refused", "unknown"].includes(state.stage) && meanwhile?.(state)}
+      {state && !["done", "refused", "unknown", "standing"].includes(state.stage) && meanwhile?.(state)}
       {state?.stage === "unknown" && !work.busy && (
         <p class="notice warn">
           {t("It is not among the recent questions, which are all that this page can show.")}{" "}
           {!forDrivers && <code>ledgerline result {job}</code>}
         </p>
+      )}
+      {state?.stage === "standing" && "study" in question && (
+        <Series pool={pool} job={job} asked={question.study}>
+          {(run) => <Outcome key={run} {...{ pool, question, forDrivers }} job={run} />}
+        </Series>
       )}
       {state?.stage === "refused" && (
         <p class="notice warn">
@@ -176,6 +182,7 @@ export function Outcome({
           <p class="faint" role="status">
             {coverage(state)} {t("This page has checked the volunteers' signatures on it.")}
           </p>
+          <Framing {...state} />
           <Caveats {...state} />
           {state.counts_only_new && "rows" in state.answer && state.answer.withheld.length > 0 && (
             <Before {...{ pool, job, forDrivers }} answer={{ ...state.answer, meanings }} />

@@ -8,6 +8,7 @@ import type { Selection } from "../pool/testimony.ts";
 import { kindOf } from "./answer.tsx";
 import { t } from "./language.ts";
 import { Outcome } from "./outcome.tsx";
+import { Framing } from "./study.tsx";
 import { meaningsOf, title } from "./titles.ts";
 import { moment, short } from "./words.ts";
 import { Doing, usePolled } from "./work.tsx";
@@ -17,6 +18,7 @@ const STAGES = {
   held: "Held for review",
   waiting: "Waiting for new trips",
   admitted: "Under way",
+  standing: "Standing",
   finished: "Ended",
 };
 
@@ -67,6 +69,7 @@ export function Asked({ pool, listed, isOpen, forDrivers, onCancel }: Showing) {
       <div>
         <h2>{title(question)}</h2>
         <p class="faint">{t("{0}, by researcher {1}", moment(listed.time_ms), short(listed.analyst))}</p>
+        {"study" in question && <Framing {...question} />}
         {listed.named !== null && (
           <p class="faint">
             {listed.interim

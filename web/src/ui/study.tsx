@@ -1,9 +1,11 @@
 // A study's answers, each under its question's name.
 
+import type { Frame } from "../pool/frame.ts";
 import type { NamedQuestion, Study } from "../pool/jobs.ts";
 import { Answer } from "./answer.tsx";
 import type { Source } from "./downloads.tsx";
 import { t } from "./language.ts";
+import { date } from "./words.ts";
 
 export const StudyAnswers = ({ study, asked, source }: { study: Study; asked: NamedQuestion[]; source: Source }) => (
   <>
@@ -23,3 +25,15 @@ export const StudyAnswers = ({ study, asked, source }: { study: Study; asked: Na
     ))}
   </>
 );
+
+/** Which of those trips a study takes, if not all. */
+export function Framing({ sample, saved, started, every }: Frame) {
+  const sentences = [
+    every === "week" && t("It is run for each week."),
+    every === "month" && t("It is run for each month."),
+    started && t("It takes only the trips that began from {0} to {1}.", ...started.map(date)),
+    saved && t("It takes only the trips that were saved from {0} to {1}.", ...saved.map(date)),
+    sample && t("It takes a sample: {0} of the drivers. Counts and totals are not scaled up.", sample),
+  ].filter(Boolean);
+  return sentences.length > 0 ? <p class="faint">{sentences.join(" ")}</p> : null;
+}

@@ -41,3 +41,6 @@ export function named(slug: string): string {
   ]);
   return words.get(slug) ?? titled(slug);
 }
+
+/** A day such as 2027-05-20, which is the same in every zone. */
+export const date = (day: string) => new Date(day).toLocaleDateString(locale, { dateStyle: "medium", timeZone: "UTC" });

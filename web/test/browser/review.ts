@@ -32,7 +32,15 @@ export function review(stage: Stage) {
     await see(asking, "it needs the approval of 2 member groups");
     assert.match(await asking.getByLabel("Your question").inputValue(), /duration_s > 100/);
 
+    // Neither running it again nor a mistake after it makes another job, or loses this one.
     const [{ job }] = await network.run("review");
+    await press(asking, "Run it");
+    await see(asking, job);
+    await asking.getByLabel("Your question").fill("SELECT sum(nothing) FROM trips");
+    await press(asking, "Run it");
+    await see(asking, "This cannot be asked");
+    await see(asking, job);
+    assert.equal((await network.run("review")).length, 1);
     for (const group of [0, 1])
       await network.run("group", "--key", `${network.dir}/keys/group-${group}.key`, "approve", job);
     await see(asking, "Answered on every trip");

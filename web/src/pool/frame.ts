@@ -1,0 +1,42 @@
+// Which uploads a study takes, and when it runs: crates/query/src/frame.rs.
+
+import { type Bytes, join, option, u8, u32, unhex } from "../sharing/borsh.ts";
+
+export const EVERY = ["week", "month"] as const;
+
+type Dates = [first: string, last: string];
+
+/** What an analyst writes at the top of a file: crates/query/src/heading.rs. The members make a frame of it. */
+export interface Heading {
+  saved?: Dates;
+  /** A fraction of all drivers. */
+  sample?: string;
+  every?: (typeof EVERY)[number];
+  from?: string;
+  runs?: number;
+}
+
+/** Its fields stand beside a question's or an answer's. */
+export interface Frame extends Heading {
+  ranges?: [first: number, last: number];
+  /** If it is a run, its standing study; its period's first day; and the days on which its trips began. */
+  series?: string;
+  period?: string;
+  started?: Dates;
+}
+
+export const fieldsOf = ({ sample, ranges, saved, series, period, started }: Frame): Frame => ({
+  ...{ sample, ranges, saved },
+  ...{ series, period, started },
+});
+
+const day = (date: string) => Date.parse(date) / 86_400_000;
+const days = ([first, last]: Dates) => join(u32(day(first)), u32(day(last) + 1));
+
+/** Nothing, for a study that has none. */
+export function encodeFrame({ ranges, saved, every, from, runs, series, started }: Frame): Bytes | undefined {
+  const sample = option(ranges ?? null, ([first, last]) => join(u8(first), u8(last - first + 1)));
+  if (series) return join(sample, u8(2), unhex(series), days(started!));
+  if (every) return join(sample, u8(1), u8(EVERY.indexOf(every)), u32(day(from!)), u8(runs!));
+  return saved && join(sample, u8(0), days(saved));
+}
