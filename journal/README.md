@@ -103,12 +103,14 @@ One file for each decision: the problem, the options that were tried, their numb
 - [Rotating the council](council-rotation.md)
 - [Rules 4, and upgrades under load](rules-4.md)
 - [Running a job without agreeing on its progress](running-jobs.md)
+- [Samples: studying the past](samples.md)
 - [Saving: batches, and what goes in them](saving.md)
 - [Scheduling jobs, and the path of a round](scheduling.md)
 - [Seven crates for a node, and the circles that are left](crates-of-a-node.md)
 - [Spending a pool by mistake](spending-a-pool-by-mistake.md)
 - [Splitting partitions](splitting.md)
 - [Stallers](stallers.md)
+- [Standing studies](standing-studies.md)
 - [Studies](studies.md)
 - [Summaries: a median that does not read old rows](summaries.md)
 - [Running figures for the median driver](running-figures.md)
