@@ -21,7 +21,7 @@ on 31,000 small random histories with a threshold of three, and none leaked. Eac
 | the held-out trip; its being in the same upload; its five minutes † | 9; 0.1; 26% |
 | barring those who have withdrawn † | 3% |
 
-In that model the holdout moved the typical city's median by 1 to 5 cents, and by 21 at most. Percentiles of two cells that shared one trip singled it out 69% of the time, and deciles 2%, so a study has five quantiles.
+In that model the holdout moved the typical city's median by 1 to 5 cents, and by 21 at most. Percentiles of two cells that shared one trip singled it out 69% of the time, and deciles 2%, so a study had five quantiles. Referees ask for deciles, so it now has those and the quartiles: eleven, which was not measured again.
 `lab/tests/jobs/study_histories.rs` searches the real planner and engine, and gives the analyst every upload's standard sums besides.
 It fails if the questions are audited apart, if the held-out trip is not asked for, or if its five minutes are not.
 

@@ -10,7 +10,6 @@ mod topic;
 
 use std::fmt;
 
-pub(crate) use self::rates::is_standard_fraction;
 pub use self::sums::Sums;
 pub(crate) use self::topic::LONGEST_TRIM_S;
 use crate::{Analysis, Days, Measure, Schema};

@@ -53,10 +53,16 @@ fn a_mistake_in_a_file_is_named() {
 }
 
 #[test]
+fn a_reviewed_study_may_have_every_decile_and_quartile() {
+    let all = "SELECT quantile_disc(hourly_pay, [0.1, 0.2, 0.25, 0.3, 0.4, 0.5, 0.6, 0.7, 0.75, 0.8, 0.9]) FROM trips";
+    Plan::to_run(&schema(32), &study_of(&file(&[all])).unwrap(), 2).unwrap();
+}
+
+#[test]
 fn what_the_audit_cannot_keep_apart_is_refused_where_there_are_reviewers() {
     let [median, total] = ["median", "sum"].map(|it| format!("SELECT {it}(pay) {DRIVERS}"));
     let cases: [(&[&str], _); 7] = [
-        (&["SELECT quantile_disc(distance_m, 0.3) FROM trips"], "only the quantiles"),
+        (&["SELECT quantile_disc(distance_m, 0.35) FROM trips"], "only the quantiles"),
         (&["tip_cents ~ distance_m | driver_id"], "no `| driver_id`"),
         (&[&median, &median], "only one question"),
         (&[&total], "only counts"),

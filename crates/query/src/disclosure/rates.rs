@@ -70,7 +70,7 @@ fn check_quantile(schema: &Schema, quantile: &Quantile) -> Result<(), Review> {
     Ok(())
 }
 
-pub(crate) fn is_standard_fraction(quantile: &Quantile) -> bool {
+fn is_standard_fraction(quantile: &Quantile) -> bool {
     FRACTIONS.iter().any(|hundredths| hundredths * quantile.denominator == 100 * quantile.numerator)
 }
 

@@ -6,13 +6,13 @@ use std::sync::Arc;
 use super::{Analysis, Finishing, MAX_TEXT_BYTES, Plan, STACK};
 use crate::audit::{Decision, Glossary, Kept};
 use crate::budget::{FOR_A_STUDY, metered};
-use crate::disclosure::{classify, is_standard_fraction};
+use crate::disclosure::classify;
 use crate::lower::Counts;
 use crate::regression::Wording;
 use crate::{
     Answer, Class, Expr, Filter, Fit, Frame, Grouping, HELD_OUT, Measure, NamedAnswer, NamedQuestion, Outputs,
-    Question, QuestionOutputs, Refusal, Regression, RegressionAudit, Review, Schema, StandardErrors, StudyAnswer,
-    StudyAudit, StudyOutputs, Table, TableAudit, Verdict,
+    Quantile, Question, QuestionOutputs, Refusal, Regression, RegressionAudit, Review, Schema, StandardErrors,
+    StudyAnswer, StudyAudit, StudyOutputs, Table, TableAudit, Verdict,
 };
 
 const MAX_QUESTIONS: usize = 32;
@@ -304,13 +304,15 @@ fn withhold_rival_counts(plans: &mut [Plan]) {
 
 /// Refuses what the audit could not keep apart from the other questions. `subqueries` counts this one's too.
 fn check_reviewed(analysis: &Analysis, subqueries: usize) -> Result<(), Refusal> {
-    let is_unusual = |it: &Measure| matches!(it, Measure::Quantile(it) if !is_standard_fraction(it));
+    // With finer ones, a trip that is in two cells would often turn up in both.
+    let is_coarse = |it: &Quantile| [4, 10].iter().any(|parts| (parts * it.numerator).is_multiple_of(it.denominator));
+    let is_unusual = |it: &Measure| matches!(it, Measure::Quantile(it) if !is_coarse(it));
     Err(Refusal::Study(match analysis {
         Analysis::Regression(it) if it.absorbs_drivers => {
             "a reviewed study may have no `| driver_id`; cluster the errors instead, or ask it by itself"
         }
         Analysis::Table(it) if it.measures.iter().any(is_unusual) => {
-            "a reviewed study may have only the quantiles 0.1, 0.25, 0.5, 0.75 and 0.9"
+            "a reviewed study may have only the quantiles that are quartiles or deciles"
         }
         Analysis::Table(it) if it.measures.is_empty() => "a table of a reviewed study needs an aggregate; add count(*)",
         _ if subqueries > 1 => {
