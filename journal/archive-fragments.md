@@ -64,6 +64,12 @@ newcomers. It was not: with 32, 8 or no moves an hour the runs were identical, b
 Those runs used a threshold of 704. With today's 707 the first three lines give 565, 292 and 316, so 30 either way is chance. Among honest owners repair moved 1,909 fragments an object a day, where 1,942 was calculated. Each line is one seed, and a margin of 36 fragments is thin.
 The simulation does not have two members make one repair at once, and a repair in it takes no time.
 
+## Slow liars
+
+[The review](review-of-the-archive.md#2-slow-owners-set-the-pace-of-repair-and-of-reads) asked what liars gain who also answer as late as they may. With a node's real waits they can keep each member to one repair in 18 s for scarce objects, and one in 45 s for the others.
+Those two are calculated for 16 MB from what a smaller object took. With that limit the seven groups leave **269** honest fragments, where 256 are needed. That is one seed, at the size of year 10, and a margin of 13 is no margin:
+at that size a quarter of the slots, lying in this way for two months, may well destroy an object. The limit is the time, and not the link, so more repairs at once would cure it, at about 40 MB of memory each. In earlier years there are fewer objects to repair in the same time.
+
 ## Other changes on the way
 
 - **The turn counts in the order.** With the scarcest strictly first, after a storm all 22 members would begin with the same objects. Members must also take their censuses at different times, and count an object again just before they repair it:

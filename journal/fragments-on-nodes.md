@@ -38,5 +38,6 @@ So it takes a state with a fresh mark, every partition's catalogue, no search fo
 - **A stranger may have 64 calls under way at a node,** and a reader on a roster of four asks each owner for 68 shards. We saw that on reading the limits, and no more than 32 go to one owner at once.
   A stranger's frames end at 64 kB and a fragment has 69, so `archive put` needs a key, and nodes now take member groups for clients.
 - **Scarce objects are sent as rescues.** Links hold the class of repair back while a job runs, so a call of that class may take two minutes longer while its bytes move. A liar can feign that, and must not be able to where it matters.
+- **Damage hurries the scrubbing.** A test rotted all of one node's 256 fragments. At the day's even pace they were found a few at a time, and the object was read for 45 repairs. A node that finds one now reads the rest at once.
 - **Room is stated only when it is short,** since 800 nodes' word at each registration would double its entries. A node that merely left at its limit would have taken its seats with it.
 - **`status` asks the members for their last census.** One of its own would move 1.4 GB in year 10.

@@ -40,7 +40,7 @@ All go in a seeded order, suspects last. A census ends soon after 640 slots have
 | the first read, and later ones | 1, 0 | 1, 0 |
 | a repair that sends to all the liars | 18 | 18 |
 
-Those are for an object of one stripe. [The simulation of attack 11](archive-fragments.md) now has a case with such waits.
+Those are for an object of one stripe. [The simulation of attack 11](archive-fragments.md#slow-liars) now has a case with such waits.
 
 ### 3. The store deletes sound fragments of another format
 

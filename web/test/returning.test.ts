@@ -64,7 +64,8 @@ test("archived trips are known to old phones and new, keep their receipts, and c
   const receipt = await send(newPool(), 70, patient, false, old);
   await send(newPool(), 140, patient, false, phone);
   await send(newPool(), 160, patient, false, phone);
-  while ((await run("status"))[0].partitions[0].archived_rows < 140) await sleep(500);
+  const deadline = AbortSignal.timeout(180_000);
+  while ((await run("status"))[0].partitions[0].archived_rows < 140) await sleep(500, deadline);
 
   // Every member's answer has its last byte changed.
   const spoil = (reply: Bytes) => reply.map((byte, at) => (at === reply.length - 1 ? byte ^ 1 : byte));

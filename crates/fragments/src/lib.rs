@@ -8,6 +8,7 @@ mod callers;
 mod handing;
 mod recalling;
 mod repairing;
+mod room;
 mod scrubbing;
 mod serving;
 mod shelves;
@@ -51,7 +52,13 @@ impl Fragments {
     /// Does all that nobody asks for. It never ends.
     pub async fn run(self: Arc<Self>) -> Result<(), NodeError> {
         self.node.replica().until(|current| (!current.state.slots().owners().is_empty()).then_some(())).await;
-        tokio::join!(handing::run(&self), scrubbing::run(&self), repairing::run(&self), self.follow_catalogues());
+        tokio::join!(
+            handing::run(&self),
+            scrubbing::run(&self),
+            repairing::run(&self),
+            room::run(&self),
+            self.follow_catalogues()
+        );
         Ok(())
     }
 

@@ -20,15 +20,16 @@ pub(crate) async fn run(fragments: &Fragments) {
     loop {
         sleep(fragments.hour()).await;
         let Some(store) = fragments.shelves.open().await else { continue };
-        let mut unlisted = BTreeSet::new();
+        // Damage seldom comes alone, so the first that is found hurries the rest of the round.
+        let (mut unlisted, mut hurries) = (BTreeSet::new(), false);
         for (slot, names) in shuffled(&store).await {
             let began = Instant::now();
             let dropped = fragments.unlisted(&names).await;
             let (store, gone) = (store.clone(), Vec::from_iter(dropped.intersection(&doomed).copied()));
             let pause = fragments.hour() * HOURS * names.len() as u32 / store.count().max(names.len()) as u32;
-            blocking(move || scrub(&store, slot, &names, &gone)).await;
+            hurries |= blocking(move || scrub(&store, slot, &names, &gone)).await;
             unlisted.extend(dropped);
-            sleep(pause.max(4 * began.elapsed())).await;
+            sleep(if hurries { began.elapsed() } else { pause.max(4 * began.elapsed()) }).await;
         }
         doomed = unlisted;
     }
@@ -48,7 +49,8 @@ async fn shuffled(store: &Arc<DiskStore>) -> Vec<(Slot, Vec<Name>)> {
     blocking(list).await
 }
 
-fn scrub(store: &DiskStore, slot: Slot, names: &[Name], gone: &[Name]) {
+/// Says whether any was damaged.
+fn scrub(store: &DiskStore, slot: Slot, names: &[Name], gone: &[Name]) -> bool {
     let scrubbed = store.scrub(slot, names);
     let (lost, unavailable) = (scrubbed.lost.len(), scrubbed.unavailable.len());
     if lost + unavailable > 0 {
@@ -60,6 +62,7 @@ fn scrub(store: &DiskStore, slot: Slot, names: &[Name], gone: &[Name]) {
         );
     }
     gone.iter().for_each(|name| _ = store.remove(name, slot, || true));
+    lost > 0
 }
 
 impl Fragments {

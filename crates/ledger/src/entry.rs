@@ -192,6 +192,8 @@ pub enum Entry {
     Retirement(Attested<Retirement>),
     /// A member says how many archived rows a job needs.
     Reading(Signed<crate::archive::Reading>),
+    /// A node says how many of the archive's slots it has the disk for.
+    SlotRoom(Signed<crate::SlotRoom>),
 }
 
 impl Entry {
@@ -234,7 +236,7 @@ impl Entry {
             Self::Confirmation(_) => Feature::Packs,
             Self::Verdict(Accusation::Oaths { .. }) => Feature::Oaths,
             Self::Council(motion) if matches!(motion.statement.speech, Speech::ShutIn(_)) => Feature::ShutInCouncillors,
-            Self::Reading(_) => Feature::Archive,
+            Self::Reading(_) | Self::SlotRoom(_) => Feature::Archive,
             Self::Inability(word) if word.statement.hindrance >= crate::Hindrance::Archive => Feature::Archive,
             Self::JointAlarm(_) => Feature::JointAlarms,
             _ => return Rules::FIRST,

@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::PublicKey;
 use ledgerline_sharing::Digest;
 
-use crate::{Parameters, group_cap};
+use crate::{Parameters, Statement, group_cap};
 
 /// How many fragments an object has.
 pub const SLOTS: usize = 1024;
@@ -93,6 +93,20 @@ impl Parameters {
     pub fn archive_hour_ms(&self) -> u64 {
         (self.epoch_ms / 4).min(3_600_000)
     }
+}
+
+/// A node's word on how many slots it has the disk for. One that has said nothing has room for all.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SlotRoom {
+    /// The latest registration. It may speak once in each.
+    pub registration: u64,
+    /// With none it stands aside, and keeps its seats.
+    pub slots: u16,
+}
+
+impl Statement for SlotRoom {
+    const DOMAIN: &'static str = "room for slots";
+    const IS_OF_AN_ERA: bool = true;
 }
 
 /// A node that may own slots: it is not named, leaving or long absent.

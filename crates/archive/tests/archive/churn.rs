@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use ledgerline_archive::repair::{self, Repair};
 use ledgerline_archive::{Census, NEEDED, Name, SLOTS, Slot, SlotSet, Slots};
 use ledgerline_committee::PublicKey;
+use ledgerline_ledger::ENOUGH_SLOTS;
 use ledgerline_sharing::{Digest, Prg};
 
 use crate::*;
@@ -21,6 +22,10 @@ const STEPS_AN_HOUR: u64 = 6;
 /// Each stands for 122 of a partition's objects in its tenth year, and so costs that many times a fragment's 66 kB.
 const OBJECTS: usize = 60;
 const FRAGMENT: usize = 122 * 66_000;
+/// The seconds between one member's repairs beside [slow liars](crate::slow), with four at once. They can draw out the count by 8, the
+/// read by 18 and the sending by 36, or by 120 more in a class that links hold back. Only one is read at a time.
+const SLOW_RESCUE_S: i64 = 18;
+const SLOW_REPAIR_S: i64 = (8 + 18 + 36 + 120) / 4;
 
 struct Node {
     candidate: Candidate,
@@ -34,6 +39,8 @@ struct World {
     nodes: Vec<Node>,
     keys: usize,
     flickers: bool,
+    /// Whether the liars answer as late as they may.
+    dawdle: bool,
     slots: Slots,
     /// The slots of honest owners that are there, and those of liars.
     honest: SlotSet,
@@ -63,6 +70,7 @@ impl World {
             coins: Prg::new(&SEED),
             keys: nodes.len(),
             flickers,
+            dawdle: false,
             slots: dealt(&Vec::from_iter(nodes.iter().map(|node| node.candidate)), LIARS),
             nodes,
             honest: SlotSet::default(),
@@ -117,7 +125,9 @@ impl World {
                 if self.credit[seat] <= 0 {
                     break;
                 }
-                self.credit[seat] -= due.cost(FRAGMENT) as i64;
+                let seconds = if due.held < ENOUGH_SLOTS { SLOW_RESCUE_S } else { SLOW_REPAIR_S };
+                let waiting = i64::from(self.dawdle) * allowance * 122 * seconds / 1800;
+                self.credit[seat] -= waiting.max(due.cost(FRAGMENT) as i64);
                 self.carry_out(due);
             }
         }
@@ -135,12 +145,15 @@ impl World {
 const DAYS: u64 = 60;
 
 fn play(lying_groups: usize, flickers: bool) -> Outcome {
-    let mut world = World::new(lying_groups, flickers);
+    play_in(World::new(lying_groups, flickers))
+}
+
+fn play_in(mut world: World) -> Outcome {
     for step in 0..DAYS * 24 * STEPS_AN_HOUR {
         world.churn(step);
         world.repair(step);
     }
-    println!("{lying_groups} lying groups: {:?}", world.outcome);
+    println!("{:?}", world.outcome);
     world.outcome
 }
 
@@ -169,6 +182,11 @@ fn t_groups_that_gather_slots_and_withhold_starve_no_object() {
 #[test]
 fn nor_do_they_by_having_slots_evened_out_to_them_again_and_again() {
     assert!(play(7, true).fewest_fragments >= NEEDED);
+}
+
+#[test]
+fn nor_by_answering_as_late_as_they_may() {
+    assert!(play_in(World { dawdle: true, ..World::new(7, false) }).fewest_fragments >= NEEDED);
 }
 
 /// This is the stated limit. It also shows that the simulation can lose an object.

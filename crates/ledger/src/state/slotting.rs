@@ -8,7 +8,7 @@ use ledgerline_committee::PublicKey;
 use ledgerline_sharing::Digest;
 
 use super::State;
-use crate::{Candidate, Draw, Entry, Moment, Network, SLOTS, Slots};
+use crate::{Candidate, Draw, Entry, Moment, Network, Rejection, SLOTS, Signed, SlotRoom, Slots};
 
 /// The slots, and what their next dealing depends on besides the roster.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -22,6 +22,8 @@ pub(crate) struct Slotting {
     beacon: Digest,
     /// Since when each absent owner has been so.
     absent_ms: BTreeMap<PublicKey, u64>,
+    /// The last word of each node that has been short of disk.
+    rooms: BTreeMap<PublicKey, SlotRoom>,
 }
 
 impl State {
@@ -35,6 +37,26 @@ impl State {
         if self.fourth.slotting.due_ms.is_none() {
             Arc::make_mut(&mut self.fourth.slotting).due_ms = Some(0);
         }
+    }
+
+    /// How many a node has said that it has the disk for.
+    pub fn slot_room(&self, node: &PublicKey) -> usize {
+        self.fourth.slotting.rooms.get(node).map_or(SLOTS, |room| room.slots.into())
+    }
+
+    pub(super) fn note_slot_room(&mut self, network: &Network, word: &Signed<SlotRoom>) -> Result<(), Rejection> {
+        let (Slotting { due_ms, rooms, .. }, registration) = (&*self.fourth.slotting, word.statement.registration);
+        self.roster.node(&word.signer).ok_or(Rejection::NotAMember)?;
+        if registration < self.registration()
+            || rooms.get(&word.signer).is_some_and(|it| it.registration == registration)
+        {
+            return Err(Rejection::Repeated);
+        } else if registration > self.registration() || due_ms.is_none() {
+            return Err(Rejection::Premature);
+        }
+        word.verify(network)?;
+        Arc::make_mut(&mut self.fourth.slotting).rooms.insert(word.signer, word.statement);
+        Ok(())
     }
 
     /// Brings their next dealing forward, after an entry by which an owner may have ceased to be a candidate.
@@ -61,6 +83,7 @@ impl State {
         let hour_ms = network.parameters().archive_hour_ms();
         let mut next = Slotting::clone(&self.fourth.slotting);
         next.due_ms = Some(now.time_ms.saturating_add(hour_ms / 4));
+        next.rooms.retain(|id, _| self.roster.node(id).is_some());
         if let Draw::Made { seed, .. } = self.draw() {
             next.beacon = seed;
         }
@@ -84,7 +107,7 @@ impl State {
     fn slot_candidates(&self, slotting: &Slotting, lately_ms: u64) -> Vec<Candidate> {
         let room = |id: &PublicKey| match slotting.absent_ms.get(id) {
             Some(&since_ms) => (since_ms > lately_ms).then(|| slotting.slots.of(id).count()),
-            None => self.roster.is_candidate(id).then_some(SLOTS),
+            None => self.roster.is_candidate(id).then(|| self.slot_room(id)),
         };
         let nodes = self.roster.nodes();
         nodes.filter_map(|node| Some(Candidate { id: node.id, group: node.group, room: room(&node.id)? })).collect()

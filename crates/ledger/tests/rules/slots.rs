@@ -71,3 +71,20 @@ fn a_newcomer_is_given_32_slots_an_hour_without_any_registration() {
     });
     assert_eq!(quarters, [32, 32, 32, 32, 64, 64, 64, 64, 96]);
 }
+
+#[test]
+fn a_node_that_is_short_of_disk_sheds_slots_and_may_say_so_once_in_each_registration() {
+    let mut log = archiving();
+    let say = |log: &mut Log, node, slots| {
+        let room = SlotRoom { registration: log.state.registration(), slots };
+        log.apply(&Entry::SlotRoom(Signed::new(&log.network, &key("node", node), room))).map(drop)
+    };
+    let outcomes = [(0, 100), (0, 0), (NODES, 0)].map(|(node, slots)| say(&mut log, node, slots));
+    assert_eq!(outcomes, [Ok(()), Err(Rejection::Repeated), Err(Rejection::NotAMember)]);
+    log.wait(HOUR_MS);
+    assert_eq!(counts(&log, NODES)[0], 100);
+    log.epoch_of(0..NODES);
+    say(&mut log, 0, SLOTS as u16).unwrap();
+    log.wait(HOUR_MS);
+    assert_eq!(counts(&log, NODES), [128; 8]);
+}

@@ -150,6 +150,7 @@ fn sole_signer(entry: &Entry) -> Option<PublicKey> {
     match entry {
         Entry::Analyst(vouch) => Some(vouch.signer),
         Entry::Holding(claim) => Some(claim.signer),
+        Entry::SlotRoom(word) => Some(word.signer),
         Entry::Disclaimer(disclaimer) => Some(disclaimer.signer),
         Entry::Job(request) => Some(request.signer),
         Entry::Council(motion) => Some(motion.signer),
