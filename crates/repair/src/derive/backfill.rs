@@ -89,8 +89,11 @@ impl Deriver {
                 can_make.then(|| Due::of_row_group(partition, batch, sources))
             })
         };
-        let page = || (own.tenure == partition.tenure).then(|| self.seat.next_page(&current.state, partition))?;
+        // One generation of the summary can follow another for hours, and the partition would fill up meanwhile.
+        let is_to_archive = |due: &Due| due.batch().kind == Kind::Pack && partition.archive().has_begun();
         let table = TableDue::next(&self.seat, current, partition).map(|it| Due::Table(it.into()));
+        let table = table.or_else(|| of_a_row_group().filter(is_to_archive));
+        let page = || (own.tenure == partition.tenure).then(|| self.seat.next_page(&current.state, partition))?;
         table.or_else(|| page().map(Due::Page)).or_else(of_a_row_group)
     }
 
