@@ -154,6 +154,9 @@ struct Uploads {
     /// The batches of this partition that too few members hold to rescue
     #[arg(long, value_name = "PARTITION")]
     lost: Option<u32>,
+    /// The retired batches of this partition whose objects have too few fragments left. Try `archive put` first
+    #[arg(long, value_name = "PARTITION")]
+    unreadable: Option<u32>,
 }
 
 impl Command {
@@ -313,6 +316,9 @@ fn is_in_force(client: &Client, entry: &Entry) -> bool {
 impl Uploads {
     /// Later signers sign for the batches that the first found lost, if they find them lost too.
     async fn target(&self, client: &Client, unrescued: bool, petition: &Path) -> Result<Target, Failure> {
+        if let Some(id) = self.unreadable {
+            return crate::unreadable::target(client, PartitionId(id), petition).await;
+        }
         let Some(id) = self.lost.map(PartitionId) else {
             return Ok(Target::Driver(self.driver.expect("one is required")));
         };

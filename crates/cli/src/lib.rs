@@ -30,6 +30,7 @@ mod series;
 mod status;
 mod study;
 mod synth;
+mod unreadable;
 mod web;
 mod withdraw;
 

@@ -79,7 +79,7 @@ pub use estimate::{Estimate, Link, Pool};
 pub use figures::{FigureCircuit, FigureRows, Figured, Figures};
 pub use gather::{CHUNKS_OF_A_JOB, ChunkLimit, Gathered, Portion};
 pub use job::{Conclusion, ForeignProgress, Job, MAX_ROWS, Progress, Terms, masks_a_round};
-pub use pack::{PackLimit, memory_to_decrypt, pack};
+pub use pack::{PackLimit, are_zeros, memory_to_decrypt, pack};
 pub use probing::ROWS_A_MASK;
 pub use reader::{Fetched, Reader, Wanted};
 pub use round::Round;

@@ -37,10 +37,15 @@ pub async fn pack(
     let headers_again = Pruned::whole(&format.headers).unpack(cx, &firsts).await?;
 
     let pairs = trips_again.into_values().zip(trips.values()).chain(headers_again.into_values().zip(headers.values()));
-    let (differences, mut coins) = (Shares::concat(pairs.map(|(again, given)| again - given)), cx.challenge());
-    let sums =
-        Shares::from_iter((0..COMPARISONS).map(|_| vector::dot(&differences, &coins.elements(differences.len()))));
-    Ok(open_is_zero(cx, &sums).await?.into_iter().all(|is_zero| is_zero).then_some(elements))
+    let differences = Shares::concat(pairs.map(|(again, given)| again - given));
+    Ok(are_zeros(cx, &differences).await?.then_some(elements))
+}
+
+/// Opens whether all of some values are zero, and nothing else.
+pub async fn are_zeros(cx: &mut Context, values: &Shares) -> Result<bool, Halt> {
+    let mut coins = cx.challenge();
+    let sums = Shares::from_iter((0..COMPARISONS).map(|_| vector::dot(values, &coins.elements(values.len()))));
+    Ok(open_is_zero(cx, &sums).await?.into_iter().all(|is_zero| is_zero))
 }
 
 /// What it takes to unpack some columns of each row and some cities of each run, and about how many steps.

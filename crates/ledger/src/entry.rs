@@ -8,7 +8,7 @@ use ledgerline_committee::TwoBallots;
 use ledgerline_query::Question;
 use ledgerline_sharing::Digest;
 
-use crate::archive::{Draft, Retirement};
+use crate::archive::{Draft, Retirement, Spoilage};
 use crate::{
     Abort, Accusation, Alarm, Amendment, Approval, Attested, Batch, Bequest, Cancellation, Chime, Confirmation,
     Contact, Dated, Demand, Derivation, Derived, Descent, Disclaimer, Endorsed, Exclusion, Feature, Handover, Headway,
@@ -93,6 +93,7 @@ impl Item {
             | Entry::Amendment(Attested { signatures, .. })
             | Entry::Derivation(Attested { signatures, .. })
             | Entry::Retirement(Attested { signatures, .. })
+            | Entry::Spoilage(Attested { signatures, .. })
             | Entry::Confirmation(Attested { signatures, .. })
             | Entry::Handover(Attested { signatures, .. })
             | Entry::Opening(Attested { signatures, .. })
@@ -194,6 +195,8 @@ pub enum Entry {
     Reading(Signed<crate::archive::Reading>),
     /// A node says how many of the archive's slots it has the disk for.
     SlotRoom(Signed<crate::SlotRoom>),
+    /// 2t+1 members or more have failed to restore an object.
+    Spoilage(Attested<Spoilage>),
 }
 
 impl Entry {
@@ -220,6 +223,7 @@ impl Entry {
             }
             Self::Draft(_)
             | Self::Retirement(_)
+            | Self::Spoilage(_)
             | Self::Exclusion(
                 Exclusion::OfArchived(_) | Exclusion::ByGroups(Resolved { resolution: Target::Unreadable { .. }, .. }),
             ) => Feature::Archive,

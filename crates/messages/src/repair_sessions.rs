@@ -126,6 +126,14 @@ pub struct Certify(pub Derivation);
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Confirm(pub Confirmation);
 
+/// Asks a member to read the key table back, and to sign for the objects that it has restored.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Retire(pub ledgerline_ledger::archive::Retirement);
+
+/// Asks a member to sign for an object that it has failed to restore.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Spoil(pub ledgerline_ledger::archive::Spoilage);
+
 /// Asks a member to sign for a step of a handoff.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Approve(pub Handover);

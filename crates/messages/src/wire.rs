@@ -22,7 +22,7 @@ use crate::addresses::{DialBack, Knock, Locate, Notice};
 use crate::amending::{Amend, Gaps, Glean, Remains, StandIns};
 use crate::directory::FetchDirectory;
 use crate::fragments::{AskOwner, AskTally, Tally};
-use crate::repair_sessions::{Adopt, Approve, Certify, Claim, Confirm, Countersign, Join, Rummage};
+use crate::repair_sessions::{Adopt, Approve, Certify, Claim, Confirm, Countersign, Join, Retire, Rummage, Spoil};
 use crate::rounds::{News, Order, Ready, Vote, Watch};
 use crate::saving::{
     AwaitSaved, Fate, FetchPapers, Inquire, Introduce, Offer, Papers, Recall, RecallArchived, Recalled, Recollection,
@@ -136,6 +136,8 @@ calls! {
     AskOwner => Vec<u8>,
     AskTally => Option<Tally>,
     RecallArchived => Option<Recollection>,
+    Retire => Option<Signature>,
+    Spoil => Option<Signature>,
 }
 
 /// Asks for the log beyond a height. If there is none yet, the node waits up to [`Follow::WAIT`] for some.

@@ -127,6 +127,8 @@ impl Parts {
             Request::Adopt(call) => answer(call, |call| self.keeping.adopt(from, call)).await,
             Request::Approve(call) => answer(call, |call| self.keeping.approve(from, call)).await,
             Request::Confirm(call) => answer(call, |call| self.keeping.confirm(from, call)).await,
+            Request::Spoil(call) => answer(call, |call| self.keeping.spoil(from, call)).await,
+            Request::Retire(call) => answer(call, |call| self.keeping.retire(from, call)).await,
             Request::Certify(call) => answer(call, |call| self.keeping.certify(from, call)).await,
             Request::Countersign(call) => answer(call, |call| self.keeping.countersign(from, call)).await,
             Request::AskOwner(call) => answer(call, |call| self.fragments.answer(from, call)).await,

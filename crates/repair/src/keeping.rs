@@ -7,7 +7,9 @@ use std::time::Duration;
 use ledgerline_committee::budget::Use;
 use ledgerline_committee::{Class, PublicKey, Signature};
 use ledgerline_ledger::{PartitionId, Resharing};
-use ledgerline_messages::repair_sessions::{Adopt, Approve, Certify, Claim, Confirm, Countersign, Join, Rummage};
+use ledgerline_messages::repair_sessions::{
+    Adopt, Approve, Certify, Claim, Confirm, Countersign, Join, Retire, Rummage, Spoil,
+};
 use ledgerline_node_core::NodeError;
 use ledgerline_seat::{Seat, Seating, Tenure};
 use ledgerline_sharing::Digest;
@@ -20,6 +22,7 @@ use tokio::time::timeout;
 use crate::canvass::Canvass;
 use crate::derive::Deriver;
 use crate::repairer::Repairer;
+use crate::retiring::Retirer;
 use crate::{ABANDONED, READYING, audit};
 
 /// The timeout for which the [`Timing`] of these waits is made. On narrow links a part gets forty times their lag.
@@ -36,6 +39,7 @@ pub struct Keeping {
 struct Keepers {
     repairer: Weak<Repairer>,
     deriver: Weak<Deriver>,
+    retirer: Weak<Retirer>,
 }
 
 impl Keeping {
@@ -51,16 +55,21 @@ impl Keeping {
             let canvass = Canvass::new(seat.clone(), self.timing(seat.tenure.partition));
             let spill_store = spill_store.get_or_init(|| SpillStore::at(&seat.node, Use::Parts)).clone();
             let repairer = Repairer::new(seat.clone(), self.tasks.clone(), canvass.clone(), spill_store);
+            let retirer = Retirer::new(seat.clone(), self.tasks.clone(), canvass.clone());
             let deriver = Deriver::new(seat.clone(), self.tasks.clone(), canvass);
             self.keepers.send_modify(|all| {
                 all.retain(|_, keepers| keepers.repairer.strong_count() > 0);
                 all.insert(
                     seat.tenure,
-                    Keepers { repairer: Arc::downgrade(&repairer), deriver: Arc::downgrade(&deriver) },
+                    Keepers {
+                        repairer: Arc::downgrade(&repairer),
+                        deriver: Arc::downgrade(&deriver),
+                        retirer: Arc::downgrade(&retirer),
+                    },
                 );
             });
             warn_of_draw(&seat);
-            async move { _ = tokio::join!(audit::run(&seat), repairer.run(), deriver.run()) }
+            async move { _ = tokio::join!(audit::run(&seat), repairer.run(), deriver.run(), retirer.run()) }
         };
         seating.each_held(keep).await
     }
@@ -105,6 +114,20 @@ impl Keeping {
     pub async fn confirm(&self, caller: PublicKey, Confirm(word): Confirm) -> Option<Signature> {
         let signed = async { self.deriver(word.partition, word.tenure).await?.confirm(caller, word).await };
         self.timing(word.partition).timeout(READYING, signed).await?
+    }
+
+    /// Reads the key table back, and signs for retiring the objects that this member has restored.
+    pub async fn retire(&self, caller: PublicKey, Retire(word): Retire) -> Option<Signature> {
+        let tenure = Tenure { partition: word.partition, number: word.tenure };
+        let signed = async { self.keepers_of(tenure).await?.retirer.upgrade()?.sign(caller, word).await };
+        self.timing(tenure.partition).timeout(READYING, signed).await?
+    }
+
+    /// Signs for making again an object that this member has failed to restore.
+    pub async fn spoil(&self, caller: PublicKey, Spoil(word): Spoil) -> Option<Signature> {
+        let tenure = Tenure { partition: word.partition, number: word.tenure };
+        let signed = async { self.keepers_of(tenure).await?.retirer.upgrade()?.sign_spoilage(caller, word).await };
+        self.timing(tenure.partition).timeout(READYING, signed).await?
     }
 
     /// How many parts have reached its seats.

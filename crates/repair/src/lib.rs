@@ -11,6 +11,7 @@ mod derive;
 mod dock;
 mod keeping;
 mod repairer;
+mod retiring;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -28,6 +29,9 @@ pub use keeping::Keeping;
 const READYING: Duration = Duration::from_secs(5);
 /// How long each member waits for each one ahead of it in turn.
 const TURN: Duration = Duration::from_secs(1);
+/// How long a signature that retires batches waits for fellows to be topped up. It is longer than a liar's repair pipeline can keep the
+/// floor, or a Release waits for the same.
+const FOR_TOP_UPS: Duration = Duration::from_secs(300);
 /// A repair session whose leader has said nothing for this long is forgotten.
 const ABANDONED: Duration = Duration::from_secs(180);
 

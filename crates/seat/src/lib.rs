@@ -26,6 +26,7 @@ mod seating;
 mod securing;
 pub mod stretches;
 mod summary;
+mod superseded;
 mod table;
 mod updating;
 

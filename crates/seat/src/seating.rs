@@ -113,6 +113,7 @@ impl Seating {
             ended = self.each_held(Seat::resign) => ended,
             ended = self.each_held(Seat::keep_deed) => ended,
             ended = self.each_held(|seat| self.clone().complete(seat)) => ended,
+            ended = self.each_held(Seat::supersede) => ended,
             never = deeds::show(&self.node) => match never {},
             never = fitness::disclaim(&self.node) => match never {},
             never = self.mend_keys() => match never {},

@@ -43,6 +43,12 @@ impl Directory {
         (DirectoryRoot::new(pages, &self.catalogue), [encode(&lines), body, encode(&self.catalogue)].concat())
     }
 
+    /// The catalogue in the bytes of a directory whose root is not known.
+    pub fn catalogue_in(mut bytes: &[u8]) -> Option<Vec<Catalogued>> {
+        let pages: usize = Vec::<Line>::deserialize(&mut bytes).ok()?.iter().map(|line| line.len as usize).sum();
+        borsh::from_slice(bytes.get(pages..)?).ok()
+    }
+
     /// Reads one, if these are the very bytes of the directory with this root.
     pub fn decode(root: &DirectoryRoot, bytes: &[u8]) -> Option<Self> {
         let mut drivers = BTreeMap::new();

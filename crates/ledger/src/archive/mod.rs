@@ -21,7 +21,7 @@ pub use self::directory::{Account, DirectoryRoot, KeyRange, Page, Proof, Tagged,
 pub use self::drafting::Draft;
 pub use self::restoring::Reading;
 pub(crate) use self::restoring::{Allowance, Restoring};
-pub use self::retiring::{Retirable, Retirement};
+pub use self::retiring::{Retirable, Retirement, Spoilage};
 pub use self::terms::Archiving;
 pub use self::withdrawing::ArchivedWithdrawal;
 use crate::{Derived, Kind, Partition, Roster, Seats};

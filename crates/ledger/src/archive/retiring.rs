@@ -7,10 +7,10 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_sharing::Digest;
 
-use super::{Archive, Catalogued, Table};
+use super::{Archive, Catalogued, Name, Table};
 use crate::{
-    Attested, Boundary, Handover, Moment, Network, Partition, PartitionId, Position, Ranges, Rejection, Roster,
-    Statement,
+    Attested, Boundary, Derived, Handover, Moment, Network, Partition, PartitionId, Position, Ranges, Rejection,
+    Roster, Statement,
 };
 
 /// The signers' word on the objects up to a boundary. Each has fetched them from the slots and restored them, and found them equal
@@ -31,6 +31,26 @@ pub struct Retirement {
 
 impl Statement for Retirement {
     const DOMAIN: &'static str = "retirement";
+    const IS_OF_AN_ERA: bool = true;
+}
+
+/// The signers' word that the first object that is due cannot be retired. It is then made again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Spoilage {
+    /// The partition.
+    pub partition: PartitionId,
+    /// The signers' committee, which sits.
+    pub tenure: u64,
+    /// When they said so, as in a [`Retirement`].
+    pub made_ms: u64,
+    /// The object.
+    pub name: Name,
+    /// Whether they have read it, and found it unlike the packs. Either may be wrong, so those are made again too.
+    pub differs: bool,
+}
+
+impl Statement for Spoilage {
+    const DOMAIN: &'static str = "spoilage";
     const IS_OF_AN_ERA: bool = true;
 }
 
@@ -66,24 +86,36 @@ impl Partition {
         self.archive.numbered(self.retiring.table?.number())
     }
 
-    /// The batches in confirmed objects that are not retired, for as long as their table can be had.
+    /// The batches in confirmed objects that are not retired, for as long as their table can be had and none is spoilt.
     pub(crate) fn restorable(&self, roster: &Roster) -> Ranges {
         let table = self.archive.table().filter(|table| !self.is_out_of_reach(table, roster));
+        let table = table.filter(|_| self.archive.spoilt().is_none());
         (self.boundary().batches()..table.map_or(0, Table::end)).into()
+    }
+
+    /// The batches of which only an object is left: the retired ones, and any whose shares are beyond rescue.
+    pub fn only_archived(&self, roster: &Roster) -> Ranges {
+        let (mut batches, restorable) = (self.archived_batches(), self.restorable(roster));
+        batches.add(&restorable.without(&restorable.without(&self.beyond_rescue(roster))));
+        batches
+    }
+
+    fn beyond_rescue(&self, roster: &Roster) -> Ranges {
+        self.scarce(self.committee.t() + 1, |committee| roster.serving(committee))
     }
 
     /// `None` unless a quorum of the sitting committee holds the table.
     pub fn retirable(&self, roster: &Roster) -> Option<Retirable<'_>> {
-        let objects = Some(self.archive.unretired()).filter(|it| !it.is_empty())?;
-        let lost = self.scarce(self.committee.t() + 1, |committee| roster.serving(committee));
+        let objects = Some(self.archive.unretired()).filter(|it| !it.is_empty() && self.archive.spoilt().is_none())?;
+        let lost = self.beyond_rescue(roster);
         let due = match objects.iter().rposition(|it| lost.meets(&it.scope.batches.clone().into())) {
             Some(last) => Retirable { table: self.archive.table()?, objects: &objects[..=last], is_forced: true },
             None => {
                 (self.custodies().count() == 1 && self.decreed_after().is_none()).then_some(())?;
                 let table = self.archive.settled()?;
-                let is_ready =
-                    |it: &Catalogued| it.scope.batches.end <= table.end() && self.is_counted(it.scope.batches.end);
-                Retirable { table, objects: &objects[..objects.partition_point(is_ready)], is_forced: false }
+                // One that has been made again has a later key.
+                let is_ready = |it: &&Catalogued| it.key < table.keys && self.is_counted(it.scope.batches.end);
+                Retirable { table, objects: &objects[..objects.iter().take_while(is_ready).count()], is_forced: false }
             }
         };
         let holders = self.holders_of(due.table.number()).among(roster.serving(&self.committee));
@@ -119,6 +151,27 @@ impl Partition {
         } else {
             Ok(())
         }
+    }
+
+    /// Has an object made again. That is never while it is all that is left of some batch: its owners may only be away.
+    pub(crate) fn spoil(
+        &mut self,
+        (network, roster): (&Network, &Roster),
+        now: Moment,
+        attested: &Attested<Spoilage>,
+    ) -> Result<(), Rejection> {
+        let Spoilage { tenure, made_ms, name, differs, .. } = attested.statement;
+        let is_current = tenure == self.tenure && now.time_ms <= made_ms.saturating_add(Handover::LIFE_MS);
+        let due = self.retirable(roster).filter(|due| is_current && !due.is_forced && due.objects[0].name == name);
+        let batches = Ranges::from(due.ok_or(Rejection::Outdated)?.objects[0].scope.batches.clone());
+        attested.verify(network, &self.committee, self.committee.quorum())?;
+        let doubted = batches.without(self.retired.batches());
+        let groups = self.row_groups.iter().filter(|(_, sources)| differs && sources.meets(&doubted));
+        let packs = Vec::from_iter(groups.map(|(group, _)| Derived::pack(group)));
+        self.retain_derived(|batch| !packs.contains(&batch));
+        self.archive.is_first_spoilt = true;
+        self.drop_draft();
+        Ok(())
     }
 
     /// The [position](Boundary::position) of the boundary that follows an object.

@@ -108,6 +108,7 @@ impl State {
             Entry::Demand(demand) => self.demand(network, now, demand).map(|()| None),
             Entry::Derivation(derivation) => self.derive(network, now, derivation),
             Entry::Disclaimer(disclaimer) => self.disclaim(network, now, disclaimer).map(|()| None),
+            Entry::Spoilage(word) => self.spoil(network, now, word).map(|()| None),
             Entry::Retirement(word) => self.retire(network, now, word).map(|()| None),
             Entry::Draft(draft) => self.draft(network, now, draft),
             Entry::Confirmation(word) if word.statement.batch.kind == Kind::Table => {

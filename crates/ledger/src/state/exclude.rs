@@ -102,7 +102,7 @@ impl State {
                         self.lose(*partition, &if is_whole { lost } else { Ranges::default() }, batches)?;
                     }
                     Target::Unreadable { partition, batches } => {
-                        self.lose(*partition, &self.partition(*partition)?.archived_batches(), batches)?;
+                        self.lose(*partition, &self.partition(*partition)?.only_archived(&self.roster), batches)?;
                     }
                 }
             }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use super::State;
-use crate::archive::{Retirable, Retirement};
+use crate::archive::{Retirable, Retirement, Spoilage};
 use crate::{Attested, Extent, Moment, Network, Partition, Rejection};
 
 impl State {
@@ -46,6 +46,11 @@ impl State {
             self.end_salvage(id, &(0..boundary.batches()).into());
         }
         Ok(())
+    }
+
+    pub(super) fn spoil(&mut self, network: &Network, now: Moment, it: &Attested<Spoilage>) -> Result<(), Rejection> {
+        let roster = self.roster.clone();
+        self.partition_mut(it.statement.partition)?.spoil((network, &roster), now, it)
     }
 
     /// Follows every entry of a network that archives.

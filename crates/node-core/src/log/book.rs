@@ -175,6 +175,11 @@ impl Book {
         (self.tree.accumulator(whole.count())? == *whole).then(|| self.tree.accumulator(count))?
     }
 
+    /// Begins afresh if it has let go of any record from some index on.
+    pub fn reach_back(&mut self, index: u64) -> Result<()> {
+        if index < self.tree.start() { self.set_aside() } else { Ok(()) }
+    }
+
     /// Whether none of its records is missing before one.
     pub fn has_all_before(&self, index: u64) -> bool {
         self.end() >= index && self.rotten.range(..index).next().is_none()

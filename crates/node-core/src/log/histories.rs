@@ -197,6 +197,10 @@ impl Histories {
             true => Ok(()),
             false => book.trim(&base),
         };
+        // A decree that did without the committee may have dropped a retirement, and the Release after it.
+        if let (Title::Whole(History::Partition(_)), true) = (title, state.seeks_heirs()) {
+            title.base(state).and_then(|base| self.with_book(title, |book| book.reach_back(base.count())));
+        }
         title.base(state).and_then(|base| self.with_book(title, |book| trim(book, base)));
         if let Some((source, common)) = title.forebear(state)
             && let Some(half) = title.history().partition().and_then(|id| state.partition(id).ok())

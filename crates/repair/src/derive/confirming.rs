@@ -5,7 +5,6 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use ledgerline_committee::{PublicKey, Signature};
 use ledgerline_ledger::{Confirmation, Derived, Entry, History, Kind, Partition, Ranges, Snapshot, Statement};
@@ -15,10 +14,7 @@ use tokio::time::{Instant, sleep};
 
 use super::Deriver;
 use crate::audit::lacking;
-use crate::{TURN, custody_of, lock};
-
-/// Longer than a liar's repair pipeline can keep the floor, or a Release waits for the same.
-const FOR_TOP_UPS: Duration = Duration::from_secs(300);
+use crate::{FOR_TOP_UPS, TURN, custody_of, lock};
 
 /// Since when each pack has been due for its confirmation, as far as this member has seen.
 pub(super) type Waits = BTreeMap<u64, Instant>;

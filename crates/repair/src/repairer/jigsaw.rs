@@ -7,7 +7,7 @@
 
 use std::sync::Arc;
 
-use ledgerline_ledger::{Ranges, Span};
+use ledgerline_ledger::{Derived, Ranges, Span};
 use ledgerline_messages::repair_sessions::{Content, RepairSession};
 use ledgerline_seat::{Saved, Seat};
 use ledgerline_sharing::{Digest, Shares};
@@ -40,6 +40,8 @@ pub struct Jigsaw {
 impl Jigsaw {
     /// `None` unless the repair session may come first, and the whole batches could have travelled together.
     pub(crate) fn new(seat: &Seat, repair_session: &RepairSession, range: Span) -> Option<Self> {
+        // Each half has zeros for the other's keys, and nothing in a table's shape says which those are.
+        (!repair_session.batches.iter().any(Derived::is_table)).then_some(())?;
         let batches = seat.load(&repair_session.batches).filter(|_| !seat.can_remake(&repair_session.batches))?;
         let elements = Payload::new(batches.iter().map(|it| seat.shape(it)).collect(), false)?.elements();
         let (numbers, next) = (repair_session.batches.clone(), Some(seat.range.first));

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use futures::{StreamExt, TryStreamExt, stream};
 use ledgerline_archive::{Listing, ReadError};
 use ledgerline_committee::Class;
-use ledgerline_ledger::Position;
 use ledgerline_ledger::archive::{Catalogued, Table, sample_hash};
+use ledgerline_ledger::{Position, Ranges};
 use ledgerline_messages::wire;
 use ledgerline_sharing::Digest;
 
@@ -50,17 +50,38 @@ impl Seat {
 
     /// Fetches some retired uploads, if they have at `most` so many rows. Every member gets the same, in the same order.
     pub async fn archived(self: &Arc<Self>, sought: &Sought, most: usize) -> Result<Arc<Archived>, Unread> {
-        let table = self.table_below(sought.below).ok_or(Unread::Directory)?;
-        let mut catalogue = self.catalogue(&table).await.ok_or(Unread::Directory)?;
-        catalogue.retain(|object| object.scope.batches.start < sought.below);
+        match self.table_below(sought.below) {
+            Some(table) => self.archived_by(&table, sought, most).await,
+            // The groups have given up the table, and all that stood on it.
+            None if Ranges::from(0..sought.below).without(&self.lost()).is_empty() => {
+                Ok(self.nothing_below(sought.below)?.into())
+            }
+            None => Err(Unread::Directory),
+        }
+    }
+
+    fn nothing_below(&self, below: u64) -> Result<Archived, Unread> {
+        let file = self.node.folder().data_dir()?.nameless_file()?;
+        Ok(Archived { below, uploads: Vec::new(), pieces: Vec::new(), file })
+    }
+
+    /// The same from the objects of one table.
+    pub async fn archived_by(
+        self: &Arc<Self>,
+        table: &Table,
+        sought: &Sought,
+        most: usize,
+    ) -> Result<Arc<Archived>, Unread> {
+        let mut catalogue = self.catalogue(table).await.ok_or(Unread::Directory)?;
+        // An object that has been given up cannot be read.
+        let kept = Ranges::from(0..sought.below).without(&self.lost());
+        catalogue.retain(|object| kept.meets(&object.scope.batches.clone().into()));
         let mut drivers = Vec::new();
         for driver in &sought.drivers {
-            let account = self.account(&table, driver).await.ok_or(Unread::Directory)?;
+            let account = self.account(table, driver).await.ok_or(Unread::Directory)?;
             drivers.extend(account.keys.into_iter().map(|key| (sample_hash(driver), key.positions)));
         }
-        let file = self.node.folder().data_dir()?.nameless_file()?;
-        let (mut all, mut rest) =
-            (Archived { below: sought.below, uploads: Vec::new(), pieces: Vec::new(), file }, &catalogue[..]);
+        let (mut all, mut rest) = (self.nothing_below(sought.below)?, &catalogue[..]);
         while !rest.is_empty() {
             let mut rows = 0;
             let is_short = |object: &&Catalogued| (rows < GROUP_ROWS).then(|| rows += sought.most_of(object)).is_some();

@@ -1,0 +1,40 @@
+//! Finding the retired batches that the member groups may give up, because their objects cannot be read.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+
+use ledgerline_client::{Catalogues, Client, files};
+use ledgerline_committee::Class;
+use ledgerline_ledger::{PartitionId, Ranges, Resolved, Target};
+
+use crate::Failure;
+
+/// The log cannot check this, so each signer counts the fragments itself. Later ones sign for what the first found, if they find it too.
+pub async fn target(client: &Client, id: PartitionId, petition: &Path) -> Result<Target, Failure> {
+    let current = client.catch_up().await;
+    let partition = current.state.partition(id).map_err(Failure::bad_input)?;
+    let begun = match files::read::<Resolved<Target>>(petition).map(|earlier| earlier.resolution) {
+        Ok(Target::Unreadable { partition, batches }) if partition == id => Some(batches),
+        _ => None,
+    };
+    if let Some(batches) = begun.clone().filter(|batches| partition.has_given_up(batches)) {
+        return Ok(Target::Unreadable { partition: id, batches });
+    }
+    let table = partition.standing_table().or(partition.archive().table());
+    let table = table.ok_or_else(|| Failure::Refused(format!("partition {id} has archived nothing")))?;
+    let catalogue = Catalogues::default().of(client.follower(), partition, table).await.ok_or_else(|| {
+        Failure::Refused(format!(
+            "no member of partition {id} that answers has its key table; if that is lost, use --lost"
+        ))
+    })?;
+    let names = Vec::from_iter(catalogue.iter().map(|object| object.name));
+    let unreadable = BTreeSet::from_iter(client.follower().archive(Class::Job).held(&names).await.out_of_reach());
+    let mut found = Ranges::default();
+    catalogue.iter().filter(|it| unreadable.contains(&it.name)).for_each(|it| found.insert(it.scope.batches.clone()));
+    let found = found.without(&found.without(&partition.only_archived(current.state.roster())));
+    let batches = begun.unwrap_or_else(|| found.clone());
+    if batches.is_empty() || !batches.without(&found).is_empty() {
+        return Err(Failure::Refused(format!("those objects of partition {id} have the fragments that they need")));
+    }
+    Ok(Target::Unreadable { partition: id, batches })
+}
