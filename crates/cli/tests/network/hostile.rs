@@ -35,6 +35,14 @@ struct Gateway<'a> {
 
 impl<'a> Gateway<'a> {
     async fn new(network: &'a Cooperative) -> Self {
+        let gateway = Self::connect(network).await;
+        for seat in 0..N {
+            in_time("a member has taken its seat", gateway.await_desk(seat)).await;
+        }
+        gateway
+    }
+
+    async fn connect(network: &'a Cooperative) -> Self {
         let key = SigningKey::new(&Seed::fresh());
         let client = Client::start(network.home().network().clone(), &key, None, Vec::new());
         let current = in_time("a client is ready", client.ready()).await;
@@ -43,7 +51,6 @@ impl<'a> Gateway<'a> {
         for seat in 0..N {
             assert!(!gateway.call(seat, Introduce(gateway.enrol(&SigningKey::new(&Seed::fresh())))).await);
             assert!(gateway.call(seat, Introduce(gateway.enrol(&key))).await);
-            in_time("a member has taken its seat", gateway.await_desk(seat)).await;
         }
         gateway
     }
@@ -118,6 +125,24 @@ impl<'a> Gateway<'a> {
 
 fn trips(network: &Cooperative, count: u64) -> Vec<Trip> {
     network.synthesize(count, 9).into_iter().map(|(_, trip)| trip).collect()
+}
+
+/// A gateway keeps a driver's first upload, or its driver sends another under the same number.
+#[test]
+fn the_sequence_number_of_a_retired_upload_stays_spent() {
+    let (network, rows) = crate::retiring::with_retired_rows();
+    let key = crate::retiring::key_of(&network, &rows[0].0);
+    let is_refused = |key: &SigningKey| {
+        Runtime::new().unwrap().block_on(async {
+            let gateway = Gateway::connect(&network).await;
+            let mut fates = gateway.offer(&gateway.upload_of(key, &trips(&network, 3), Cheat::None), N).await;
+            fates.retain(|fate| !matches!(fate, Fate::Unknown | Fate::Refused(Refusal::Forged)));
+            (fates.len() == N).then(|| fates == [Fate::Archived; N])
+        })
+    };
+    // A handoff may come between a gateway's making and its offers.
+    let decided = |key| std::iter::repeat_with(|| is_refused(key)).take(50).flatten().next();
+    assert_eq!([&key, &SigningKey::new(&Seed::fresh())].map(decided), [Some(true), Some(false)]);
 }
 
 #[tokio::test(flavor = "multi_thread")]

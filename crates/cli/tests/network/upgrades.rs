@@ -10,9 +10,11 @@ use ledgerline_ledger::{Rotation, Rules, State};
 use ledgerline_query::Trip;
 use serde_json::{Value, json};
 
+use crate::archiving::{await_archived, await_partition};
 use crate::books::await_full_strength;
 use crate::harness::{Cooperative, PROGRAM, eventually};
 use crate::recorded::{Answer, Load, Recorded};
+use crate::retiring::await_destroyed;
 use crate::trips::Row;
 
 /// That of this release's folders.
@@ -100,6 +102,24 @@ impl Recorded {
             let checked = last(&self.network, &["recheck", &verdict["position"].to_string()]);
             assert_says_all(&checked, &json!({"node": verdict["node"], "evidence_checked": true}));
         }
+    }
+
+    /// The groups resolve to archive, and the network hands over until it has retired some packs and destroyed them.
+    fn archive(&self) {
+        let (before, petition) = (self.network.totals(), self.path("archive"));
+        for group in 0..3 {
+            let key = self.network.dir().join(format!("keys/group-{group}.key"));
+            let terms = ["archive", "--indexed-rows", "0", "--archive-after", "1s", petition.to_str().unwrap()];
+            last(&self.network, &[&["group", "--key", key.to_str().unwrap()], &terms[..]].concat());
+        }
+        let packed = await_archived(&self.network, 1).end();
+        self.hand_over();
+        await_partition(&self.network, "the packs are retired", |it| it.boundary().batches() >= packed);
+        self.hand_over();
+        await_destroyed(&self.network, packed);
+        assert_eq!(self.network.totals(), before);
+        self.check_old_versions();
+        self.check_resent_trips();
     }
 
     /// A member of the first committee makes way for a new node.

@@ -189,6 +189,17 @@ impl Nodes {
         image.delete(&|name| first_batch(name).is_some_and(|number| batches.contains(&number)));
     }
 
+    /// Kills a node, and lets its data be changed as ordinary files.
+    pub fn edit(&mut self, index: usize, edit: impl FnOnce(&Path)) {
+        self.kill(index);
+        let (scratch, image) =
+            (tempfile::tempdir().expect("there is room for a copy"), self.all[index].at_rest.as_mut());
+        let (data, copy) = (image.expect("it was just killed").entry("data"), scratch.path().join("data"));
+        data.write(&copy);
+        edit(&copy);
+        *data = Image::of(&copy);
+    }
+
     /// Kills a node, and leaves it only its name.
     pub fn renew(&mut self, index: usize) {
         self.kill(index);

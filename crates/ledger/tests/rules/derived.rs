@@ -1,5 +1,6 @@
 mod model;
 mod packs;
+mod retirements;
 mod summaries;
 mod tables;
 

@@ -71,6 +71,8 @@ pub struct Log {
     pub state: State,
     pub now: Moment,
     pub filed: Vec<Filed>,
+    /// The first partition's catalogue, of which the state has only the hash.
+    pub objects: Vec<archive::Catalogued>,
     /// The member group of each node.
     pub grouping: fn(u32) -> u32,
 }
@@ -79,7 +81,14 @@ impl Log {
     pub fn empty(nodes: u32, version_gap: u32) -> Self {
         let network = Network::new(charter(nodes, version_gap)).unwrap();
         let now = Moment::default().next(1, 10_000_000);
-        Self { network, state: State::default(), now, filed: Vec::new(), grouping: |index| index % 4 }
+        Self {
+            network,
+            state: State::default(),
+            now,
+            filed: Vec::new(),
+            objects: Vec::new(),
+            grouping: |index| index % 4,
+        }
     }
 
     /// With its nodes, its committees and one analyst.

@@ -34,8 +34,8 @@ macro_rules! left_by {
             }
 
             #[test]
-            fn packed_trips_are_all_there() {
-                upgrades_from(Rules($rules), "packs", |state| state.indexed_rows() == Some(0));
+            fn packed_trips_are_all_there_and_can_be_archived() {
+                upgrades_from(Rules($rules), "packs", |state| state.indexed_rows() == Some(0)).archive();
             }
 
             #[test]

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use ledgerline_client::lock;
 use ledgerline_ledger::{
-    Derived, Entry, Event, Outage, Partition, Position, Resolution, Resolved, State, Statement, Target,
+    Derived, Entry, Event, Outage, Partition, Position, Ranges, Resolution, Resolved, State, Statement, Target,
 };
 use ledgerline_query::Format;
 use ledgerline_sharing::{Field, Fp};
@@ -37,7 +37,13 @@ impl Run {
         if !(1..partition.extent.batches).contains(&batches.count()) {
             return Err(Violation::Stuck(format!("the log takes {batches:?} to be lost")));
         }
-        self.resolve(Target::Lost { partition: partition.id, outage, batches: batches.clone() });
+        self.give_up_as(partition, &batches, Target::Lost { partition: partition.id, outage, batches: batches.clone() })
+    }
+
+    /// Has the groups give up some batches, and takes their trips off the record.
+    pub(super) fn give_up_as(&self, partition: &Partition, batches: &Ranges, target: Target) -> Result<(), Violation> {
+        let state = &self.nodes.council.current().state;
+        self.resolve(target);
         let entry = self.until("the batches were given up", |now| {
             (state.position().0..=now.position().0).map(Position).find(|&at| !now.exclusions().of(at).is_empty())
         })?;

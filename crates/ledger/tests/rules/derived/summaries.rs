@@ -6,7 +6,7 @@ use super::*;
 use crate::exclusions::{driver, switch_to_rules_3, under, under_rules_2, withdraw};
 use crate::resolutions::resolve;
 
-const PAGES: usize = 21;
+pub const PAGES: usize = 21;
 
 impl Log {
     /// The page that is due, if it were of a generation with these batches and exclusions.
@@ -19,7 +19,7 @@ impl Log {
         Entry::Derivation(self.attest(FIRST, ALL, Derivation { update, ..plain.statement }))
     }
 
-    fn summarise(&mut self, pages: usize, batches: Range<u64>, exclusions: Position) {
+    pub fn summarise(&mut self, pages: usize, batches: Range<u64>, exclusions: Position) {
         (0..pages).for_each(|_| _ = self.apply(&self.page(batches.clone().into(), exclusions)).unwrap());
     }
 

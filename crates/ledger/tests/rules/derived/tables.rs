@@ -14,19 +14,20 @@ impl Log {
         self.apply(&(0..3).fold(Resolved::new(resolution), sign).into())
     }
 
-    /// The next table, for an object that ends before some batch. None may have been retired.
-    fn next_table(&self, end: u64) -> Table {
+    /// The next table, for an object that ends before some batch.
+    pub fn next_table(&self, end: u64) -> Table {
         let archive = self.first().archive();
         let (batches, key) = (archive.end()..end, archive.table().map_or(0, |it| it.keys));
         let name = archive.keyed().map_or(Name::NONE, |it| Name(Digest::of("object", &it.generation)));
         let (scope, positions) = (Scope { partition: FIRST, batches }, Position(0)..=Position(end));
         let last = Catalogued { name, scope, positions, rows: 16, key };
-        let directory =
-            DirectoryRoot::new(Accumulator::default(), &[archive.unretired(), std::slice::from_ref(&last)].concat());
+        let earlier = self.objects.iter().filter(|it| archive.table().is_some_and(|table| it.key < table.keys));
+        let objects = Vec::from_iter(earlier.chain([&last]).cloned());
+        let directory = DirectoryRoot::new(Accumulator::default(), &objects);
         Table { generation: archive.next_generation(), keys: key + 3, directory, directory_bytes: 99, last, end }
     }
 
-    fn draft_of(&self, table: Table, seats: &[u8]) -> Draft {
+    pub fn draft_of(&self, table: Table, seats: &[u8]) -> Draft {
         let (it, sealing) = (self.first(), Digest::of("sealing", &self.state.position()));
         let from = it.archive().keyed().or(it.archive().table()).map(|it| it.generation);
         let derivation = Derivation {
@@ -45,7 +46,7 @@ impl Log {
         self.apply(&Entry::Draft(self.draft_of(self.next_table(end), ALL).into()))
     }
 
-    fn confirmation_of(&self, batch: Derived, seats: &[u8]) -> Entry {
+    pub fn confirmation_of(&self, batch: Derived, seats: &[u8]) -> Entry {
         let (it, made_ms) = (self.first(), self.now.time_ms);
         let (tenure, reshared) = (it.tenure, it.derived.reshared);
         let word = Confirmation { partition: FIRST, tenure, made_ms, batch, reshared, packed_rows: 0 };
@@ -57,6 +58,8 @@ impl Log {
         (0..2).for_each(|_| _ = self.draft(end).unwrap());
         let table = self.first().archive().draft().unwrap().clone();
         self.apply(&self.confirmation_of(table.batch(), ALL)).unwrap();
+        self.objects.retain(|it| it.key < table.last.key);
+        self.objects.push(table.last.clone());
         table
     }
 
@@ -75,7 +78,7 @@ impl Log {
     }
 }
 
-fn numbers(table: &Table) -> Ranges {
+pub fn numbers(table: &Table) -> Ranges {
     Ranges::from_iter([table.number()])
 }
 
@@ -85,7 +88,7 @@ fn five_batches() -> Log {
     log
 }
 
-fn archiving() -> Log {
+pub fn archiving() -> Log {
     let mut log = five_batches();
     log.archive_on(TERMS).unwrap();
     log

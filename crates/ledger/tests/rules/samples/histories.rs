@@ -68,7 +68,13 @@ fn drivers() -> [PublicKey; 5] {
 
 impl History {
     fn new(start: &Log, seed: u64) -> Self {
-        let log = Log { network: start.network.clone(), state: start.state.clone(), filed: Vec::new(), ..*start };
+        let log = Log {
+            network: start.network.clone(),
+            state: start.state.clone(),
+            filed: Vec::new(),
+            objects: Vec::new(),
+            ..*start
+        };
         let coins = Prg::new(&Digest::of("histories of samples", &seed).into());
         let mut history =
             Self { log, coins, uploads: Vec::new(), kept: 0, paired: 0, jobs: Vec::new(), spent: Default::default() };

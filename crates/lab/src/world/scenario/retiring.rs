@@ -1,0 +1,133 @@
+//! Scenarios in which objects are retired, with one for each row group of a few dozen rows.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use ledgerline_ledger::{Derived, Kind as Holds};
+
+use super::derived::PARTITION_ROWS;
+use super::{Dice, HOME_LINE, KeyStep, SECOND, Scenario, Step, WIDE_LINE};
+use crate::corrupt::Kind;
+use crate::world::query::Query;
+
+const INDEXED_ROWS: u64 = 16;
+const QUERIES: [Query; 4] = [Query::Totals, Query::Medians, Query::FilteredMedian, Query::TipsByDriver];
+const STAGES: [Retired; 5] = [Retired::Settled, Retired::Due, Retired::Logged, Retired::Succeeded, Retired::Destroyed];
+
+/// A moment in the retirement of a partition's first object.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Retired {
+    /// Its table has been through a Release.
+    Settled,
+    /// The summary counts it too, and it is being restored.
+    Due,
+    Logged,
+    /// The next committee sits, and the last has yet to erase the shares.
+    Succeeded,
+    Destroyed,
+}
+
+/// What is done about retirements.
+#[derive(Clone, Debug)]
+pub enum RetiringStep {
+    /// Later steps are put off until then.
+    Await(Retired),
+    /// They are put off until all that is due has been retired, and no disk has those shares or records.
+    Check,
+    /// The first object must be found spoilt, and not be retired.
+    Deny,
+    /// Every node is restarted without its files of the batches with some numbers.
+    Lose(Vec<Range<u64>>),
+    /// Likewise without its fragments.
+    LoseFragments,
+    /// Likewise with a sharing of other values for every batch of a kind.
+    Alter(Holds),
+    /// The groups give up the first object.
+    GiveUpObject,
+}
+
+fn step(step: RetiringStep) -> Step {
+    Step::Retiring(step)
+}
+
+fn send(driver: usize, trips: usize, repeats: usize) -> [Step; 2] {
+    [Step::Contribute { driver, trips, repeats }, Step::Settle]
+}
+
+fn all_of(kind: Holds) -> Range<u64> {
+    Derived { kind, index: 0 }.number()..Derived { kind, index: u32::MAX }.number()
+}
+
+impl Scenario {
+    /// Faults strike at one stage of retirement, amid jobs and contributions. Then retired drivers send their trips again or withdraw,
+    /// and the partition may split. In the end the disks must yield the trips of the receipts, once each, and no others.
+    pub(super) fn retirement(liar: Option<Kind>, seats: usize, seed: u64, dice: &mut Dice) -> Self {
+        // Liars must have seats.
+        let (founding_nodes, splits) = (if liar.is_some() { seats } else { seats + 2 }, dice.below(3) == 0);
+        let nodes = if splits { 2 * seats + 2 } else { founding_nodes };
+        let (line, epoch) = dice.pick(&[(WIDE_LINE, SECOND * 45), (HOME_LINE, SECOND * 120)]);
+        let mut scenario =
+            Self { founding_nodes, partition_rows: PARTITION_ROWS, ..Self::calm(seats, vec![line; nodes], epoch) };
+        let mut victims = dice.some(seats / 3, founding_nodes);
+        if let Some(kind) = liar {
+            scenario.liars.extend(victims.drain(..).map(|node| (node, kind)));
+        }
+        scenario.archive_ten_drivers();
+        scenario.at(Duration::ZERO, victims.iter().map(|&node| Step::BackUp(node)));
+
+        // Twenty seeds in a row have each fault at each stage.
+        let stage = RetiringStep::Await(STAGES[seed as usize % 5]);
+        scenario.at(Duration::ZERO, [step(RetiringStep::Await(Retired::Settled)), Step::Ask(dice.pick(&QUERIES))]);
+        scenario.at(Duration::ZERO, [step(stage)]);
+        scenario.strike(seed / 5 % 4, victims, dice);
+        for _ in 0..3 {
+            scenario.at(dice.up_to(SECOND * 20), [Step::Contribute { driver: dice.below(10), trips: 7, repeats: 3 }]);
+            scenario.at(dice.up_to(SECOND * 20), [Step::Ask(dice.pick(&QUERIES))]);
+        }
+
+        let later = SECOND * 20;
+        scenario.at(later, [Step::Settle, step(RetiringStep::Await(Retired::Destroyed))]);
+        scenario.at(later, [Step::Withdraw(0), Step::Withdraw(1), Step::Settle, Step::Ask(dice.pick(&QUERIES))]);
+        scenario.at(later, (founding_nodes..nodes).map(Step::Start).chain(splits.then_some(Step::AwaitSplit(2))));
+        scenario.at(later, [send(1, 30, 3), send(2, 30, 3), send(3, 30, 7)].into_iter().flatten());
+        scenario.at(later, [step(RetiringStep::Check), Step::Keys(KeyStep::Check)]);
+        scenario.at(later, [Step::Ask(Query::Medians), Step::Ask(dice.pick(&QUERIES))]);
+        scenario
+    }
+
+    /// Every node loses or spoils the same thing, on a network that is otherwise calm. Drivers then send all their trips again.
+    pub(super) fn archive_losses(seed: u64) -> Self {
+        use RetiringStep::{Alter, Await, Check, Deny, GiveUpObject, Lose, LoseFragments};
+        let mut scenario = Self { partition_rows: PARTITION_ROWS, ..Self::calm(4, vec![WIDE_LINE; 4], SECOND * 60) };
+        scenario.archive_ten_drivers();
+        let (shares, destroyed) = (0..Derived::SERIES, step(Await(Retired::Destroyed)));
+        let confirmed = Step::Keys(KeyStep::Await(super::KeyStage::Confirmed));
+        let (first, then) = match seed % 8 {
+            // The object decays, or is not of the packs, or the table has other keys. It must be made again.
+            0 => ([step(Await(Retired::Settled)), step(LoseFragments)], step(Deny)),
+            1 => ([step(Await(Retired::Settled)), step(Alter(Holds::Pack))], step(Deny)),
+            2 => ([step(Await(Retired::Settled)), step(Alter(Holds::Table))], step(Deny)),
+            // Shares are lost, with or without their packs. Only those that are in no object may be given up.
+            3 => ([confirmed, step(Lose(vec![shares, all_of(Holds::Pack)]))], Step::GiveUp),
+            4 => ([confirmed, step(Lose(vec![shares]))], Step::GiveUp),
+            // No trip stands on the summary.
+            5 => ([destroyed, step(Lose(vec![all_of(Holds::Summary)]))], step(Check)),
+            6 => ([destroyed, step(LoseFragments)], step(GiveUpObject)),
+            _ => ([destroyed, step(Lose(vec![all_of(Holds::Table)]))], Step::GiveUp),
+        };
+        scenario.at(Duration::ZERO, first);
+        let later = SECOND * 30;
+        // An object is made again within seconds, but a loss must first reach the log.
+        scenario.at(if seed % 8 < 3 { Duration::ZERO } else { later }, [then, Step::Ask(Query::Medians), Step::Settle]);
+        scenario.at(later, (0..10).flat_map(|driver| send(driver, 1, 7)));
+        scenario.at(later, [Step::Ask(Query::Medians), Step::Ask(Query::Totals), Step::Settle]);
+        scenario.at(later, [step(Check), Step::Ask(Query::Medians)]);
+        scenario
+    }
+
+    /// Their trips make two objects, and a few indexed rows.
+    fn archive_ten_drivers(&mut self) {
+        self.at(Duration::ZERO, (0..10).flat_map(|driver| send(driver, 7, 0)));
+        self.at(Duration::ZERO, [Step::Keys(KeyStep::Archive(INDEXED_ROWS, SECOND))]);
+    }
+}

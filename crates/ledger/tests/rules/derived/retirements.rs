@@ -1,0 +1,315 @@
+//! Retirements: what they wait for, what then stands for the retired batches, and what a loss or a split does to that.
+
+use ledgerline_ledger::archive::{
+    Account, ArchivedWithdrawal, DirectoryRoot, Page, Proof, Retirement, Spoilage, Table,
+};
+
+use super::tables::{archiving, numbers};
+use super::*;
+use crate::exclusions::{ask, driver, is_excluded};
+use crate::schedule::cancel;
+
+impl Log {
+    /// The word of the first partition's committee on the objects that end before some batch. Each batch has eight rows.
+    fn word(&self, end: u64) -> Retirement {
+        let (it, mut tree) = (self.first(), Tree::default());
+        let records = self.filed.iter().filter(|it| it.history == History::Partition(FIRST));
+        records.for_each(|filed| tree.push(filed.record.leaf()));
+        let table = it.retirable(self.state.roster()).map(|due| due.table).or(it.archive().table()).unwrap();
+        let extent = Extent { batches: end, uploads: end, logbooks: end, rows: 8 * end };
+        let lower = Extent { batches: end, ..Extent::default() };
+        let boundary = Boundary { records: tree.accumulator(end).unwrap(), position: Position(end), extent, lower };
+        Retirement { partition: FIRST, tenure: it.tenure, made_ms: self.now.time_ms, basis: it.basis(table), boundary }
+    }
+
+    fn retire_on(&mut self, word: Retirement, seats: &[u8]) -> Result<Position, Rejection> {
+        self.apply(&Entry::Retirement(self.attest(FIRST, seats, word))).inspect(|_| self.wait(1))
+    }
+
+    fn retire(&mut self, end: u64) -> Result<Position, Rejection> {
+        self.retire_on(self.word(end), ALL)
+    }
+
+    fn spoil(&mut self, object: usize, seats: &[u8]) -> Result<Position, Rejection> {
+        let (name, tenure) = (self.first().archive().unretired()[object].name, self.first().tenure);
+        let word = Spoilage { partition: FIRST, tenure, made_ms: self.now.time_ms, name, differs: true };
+        self.apply(&Entry::Spoilage(self.attest(FIRST, seats, word)))
+    }
+
+    /// Has the summary count the batches below some number.
+    fn count(&mut self, end: u64) {
+        self.summarise(super::summaries::PAGES, 0..end, self.state.position());
+    }
+
+    fn carry_all(&mut self, partition: PartitionId, batches: Ranges) {
+        let it = self.state.partition(partition).unwrap();
+        let tenures = [it.tenure, it.incoming().unwrap().tenure];
+        let entry = self.resharing_of(partition, tenures, batches, ALL);
+        self.apply(&entry).unwrap();
+    }
+
+    /// Has the incoming committee get all that the sitting one stores, but for some batches.
+    fn carry_but(&mut self, left: &Ranges) {
+        let it = self.first().clone();
+        let mut stored = it.retired.stored_for(&Ranges::from(0..it.extent.batches).without(&it.lost));
+        stored.add(&it.derived.held_by(|_| true));
+        stored.without(left).iter().for_each(|batch| self.carry_all(FIRST, Ranges::from_iter([batch])));
+    }
+
+    fn take(&mut self, stride: Stride) -> Result<Position, Rejection> {
+        self.wait(10 * PATIENCE_MS);
+        let tenure = self.first().incoming().map_or(self.first().tenure, |it| it.tenure);
+        self.apply(&self.handover_in(FIRST, tenure, stride, ALL))
+    }
+
+    fn hand_on(&mut self) {
+        let from = self.first().tenure;
+        self.epoch(0..4);
+        self.carry_but(&Ranges::default());
+        [Stride::Seat, Stride::Release(from)].into_iter().for_each(|stride| _ = self.take(stride).unwrap());
+    }
+}
+
+/// Five batches, of which the first four are in two objects that could be retired. The window is one batch.
+fn ripe() -> (Log, Table) {
+    let mut log = archiving();
+    let table = [2, 4].map(|end| log.archive_until(end))[1].clone();
+    log.hand_on();
+    log.count(4);
+    (log, table)
+}
+
+fn retired() -> (Log, Table) {
+    let (mut log, table) = ripe();
+    log.retire(2).unwrap();
+    (log, table)
+}
+
+#[test]
+fn an_object_is_retired_only_once_it_is_settled_and_counted_and_has_left_the_window() {
+    let mut log = archiving();
+    log.archive_until(2);
+    assert_eq!(log.retire(2), Err(Rejection::Outdated), "its table has been through no Release");
+    log.archive_until(5);
+    log.hand_on();
+    assert_eq!(log.retire(2), Err(Rejection::Outdated), "the summary does not count it");
+    log.count(5);
+    assert_eq!([log.retire(1), log.retire(5)], [Err(Rejection::Outdated), Err(Rejection::NotDue)]);
+
+    let (stale, word) = (log.word(2), log.word(2));
+    assert_eq!(log.retire_on(word.clone(), &ALL[..2]), Err(Rejection::TooFewSignatures { given: 2, needed: 3 }));
+    let misplaced = Boundary { position: Position(1), ..word.boundary.clone() };
+    assert_eq!(log.retire_on(Retirement { boundary: misplaced, ..word }, ALL), Err(Rejection::Malformed));
+    log.wait(Handover::LIFE_MS + 1);
+    assert_eq!(log.retire_on(stale, ALL), Err(Rejection::Outdated));
+    log.retire(2).unwrap();
+    assert_eq!((log.first().archived_rows(), log.first().indexed().rows), (16, 24));
+    assert_eq!(log.retire(2), Err(Rejection::Outdated));
+}
+
+#[test]
+fn none_is_retired_in_a_handoff_or_on_the_word_of_those_who_lack_the_table() {
+    let (mut log, table) = ripe();
+    log.apply(&log.disclaimer(FIRST, 1, 0, numbers(&table))).unwrap();
+    let word = log.word(2);
+    assert_eq!(log.retire_on(word.clone(), &ALL[..3]), Err(Rejection::NotReady));
+    // A liar's top-up leaves a holder out.
+    log.apply(&log.resharing_of(FIRST, [1, 1], numbers(&table), &[0, 1, 2])).unwrap();
+    assert_eq!(log.retire_on(word, ALL), Err(Rejection::Outdated));
+    log.epoch(0..4);
+    assert_eq!(log.retire(2), Err(Rejection::Outdated));
+}
+
+#[test]
+fn a_release_demands_the_table_in_place_of_the_retired_batches() {
+    let (mut log, table) = retired();
+    assert_eq!(log.first().retired.stored_for(&(0..2).into()), numbers(&table));
+    log.epoch(0..4);
+    log.carry_but(&numbers(&table));
+    assert_eq!(log.take(Stride::Seat), Err(Rejection::NotReady));
+    lose(&mut log, &[0, 1], (4..5).into());
+    log.take(Stride::Seat).unwrap();
+    assert_eq!(log.take(Stride::Release(1)), Err(Rejection::NotReady));
+    log.apply(&log.resharing_of(FIRST, [1, 2], numbers(&table), ALL)).unwrap();
+    assert!(log.first().has_retired_shares());
+    log.take(Stride::Release(1)).unwrap();
+    assert!(!log.first().has_retired_shares());
+}
+
+#[test]
+fn retired_batches_pass_to_the_next_table_that_is_settled_and_the_state_does_not_grow() {
+    let (mut log, first) = retired();
+    log.save(5..6, ALL);
+    let second = log.archive_until(6);
+    assert_eq!(log.first().standing_table(), Some(&first));
+    log.hand_on();
+    assert_eq!((log.first().standing_table(), log.first().holders().count()), (Some(&second), 4));
+    assert_eq!(log.first().archive().kept().filter(|it| **it != second).count(), 0);
+}
+
+#[test]
+fn row_groups_and_their_derived_batches_end_at_the_boundary() {
+    let (mut log, _) = ripe();
+    for (group, sources) in [(0, 0..2), (1, 2..4)] {
+        log.apply(&log.derivation(FIRST, Derived::pack(group), sources.into(), ALL)).unwrap();
+    }
+    log.retire(2).unwrap();
+    let it = log.first();
+    assert_eq!((it.row_groups().first(), it.row_groups().iter().count(), it.ungrouped()), (1, 1, (4..5).into()));
+    assert_eq!([0, 1].map(|group| it.holders_of(Derived::pack(group).number()).count()), [0, 4]);
+    assert_eq!((log.due(), it.unkept().count()), (vec![Derived::pack(2)], 2));
+}
+
+#[test]
+fn overlapping_jobs_put_a_retirement_off_only_until_those_from_before_its_announcement_have_ended() {
+    let (mut log, _) = ripe();
+    let (earlier, _) = ask(&mut log, None, false).unwrap();
+    log.retire(2).unwrap();
+    ask(&mut log, None, false).unwrap();
+    let begins = |log: &Log| {
+        Vec::from_iter(log.state.jobs().under_way().map(|(job, ..)| log.first().boundary_for(job.began_ms).batches()))
+    };
+    assert_eq!((begins(&log), log.first().archived_rows(), log.retire(2)), (vec![0, 2], 0, Err(Rejection::Outdated)));
+    cancel(&mut log, 0, earlier).unwrap();
+    assert_eq!(log.retire(4), Err(Rejection::Outdated), "the later job reads those");
+    log.retire(2).unwrap();
+    assert_eq!((begins(&log), log.first().archived_rows()), (vec![2], 16));
+}
+
+/// Or an analyst could pin the boundary, and so fill the partition.
+#[test]
+fn a_job_that_does_not_run_holds_no_retirement_back() {
+    let (mut log, _) = ripe();
+    let request = JobRequest { declaration: Declaration::Review, ..crate::jobs::weighing(&log, 0, None, 1).statement };
+    log.apply(&Entry::Job(Signed::new(&log.network, &key("analyst", 0), request))).unwrap();
+    assert_eq!((log.state.jobs().open().len(), log.state.jobs().under_way().count()), (1, 0));
+    log.retire(4).unwrap();
+    assert_eq!(log.first().archived_rows(), 32);
+}
+
+#[test]
+fn a_lost_batch_in_a_confirmed_object_is_not_given_up_but_retired() {
+    let mut log = archiving();
+    log.archive_until(2);
+    let table = [4, 5].map(|end| log.archive_until(end))[1].clone();
+    lose(&mut log, &ALL[..3], (3..4).into());
+    let loss = lost(&log, 2, 3..4);
+    assert_eq!(exclude(&mut log, loss, 3), Err(Rejection::NotLost));
+    assert_eq!(log.retire(5), Err(Rejection::Outdated), "that object has lost nothing");
+    log.retire(4).unwrap();
+    assert_eq!((log.first().standing_table(), log.first().holders().count()), (Some(&table), 4));
+}
+
+#[test]
+fn a_quorum_spoils_the_first_object_and_nothing_is_then_retired() {
+    let (mut log, _) = ripe();
+    assert_eq!(log.spoil(1, ALL), Err(Rejection::Outdated));
+    assert!(log.spoil(0, &ALL[..2]).is_err());
+    log.spoil(0, &ALL[..3]).unwrap();
+    assert_eq!(log.retire(2), Err(Rejection::Outdated));
+}
+
+#[test]
+fn an_object_that_is_all_that_is_left_of_a_batch_is_not_spoilt_but_the_groups_can_give_that_up() {
+    let (mut log, _) = ripe();
+    lose(&mut log, ALL, (1..2).into());
+    assert_eq!(log.spoil(0, ALL), Err(Rejection::Outdated));
+    let unreadable = |batches: Ranges| Target::Unreadable { partition: FIRST, batches };
+    assert_eq!(exclude(&mut log, unreadable((0..2).into()), 3), Err(Rejection::NotLost));
+    exclude(&mut log, unreadable((1..2).into()), 3).unwrap();
+}
+
+#[test]
+fn a_pack_takes_the_place_of_a_lost_batch_that_is_in_no_object() {
+    let mut log = archiving();
+    log.apply(&log.derivation(FIRST, Derived::pack(0), (0..2).into(), ALL)).unwrap();
+    lose(&mut log, ALL, (1..2).into());
+    log.apply(&log.confirmation_of(Derived::pack(0), ALL)).unwrap();
+    assert_eq!((log.first().retired.batches(), log.first().holders().count()), (&(0..2).into(), 4));
+}
+
+#[test]
+fn a_lost_table_is_given_up_whole_with_the_summary_and_the_archive_begins_again() {
+    let (mut log, _) = retired();
+    lose(&mut log, ALL, (0..2).into());
+    let [part, whole] = [0..1, 0..2].map(|batches| lost(&log, 2, batches));
+    assert_eq!(exclude(&mut log, part, 3), Err(Rejection::NotLost));
+    let at = exclude(&mut log, whole, 3).unwrap();
+    let it = log.first();
+    assert_eq!((it.archive().kept().count(), it.archive().end(), it.summary_generations().count()), (0, 2, 0));
+    assert_eq!((it.holders().count(), log.state.numbered_since(&driver(0))), (4, at));
+    assert_eq!(log.archive_until(4).last.scope.batches, 2..4);
+}
+
+#[test]
+fn a_later_table_takes_the_place_of_a_lost_one() {
+    let (mut log, _) = retired();
+    let later = log.archive_until(5);
+    lose(&mut log, &ALL[..3], (0..2).into());
+    assert_eq!((log.first().standing_table(), log.first().holders().count()), (Some(&later), 4));
+}
+
+/// It could never subtract their trips, which their drivers will send again.
+#[test]
+fn the_summary_goes_with_an_object_that_is_given_up() {
+    let (mut log, table) = ripe();
+    let unreadable = |batches: Range<u64>| Target::Unreadable { partition: FIRST, batches: batches.into() };
+    assert_eq!(exclude(&mut log, unreadable(0..2), 3), Err(Rejection::NotLost), "its rows are still indexed");
+    log.retire(4).unwrap();
+    assert!(exclude(&mut log, unreadable(0..2), 2).is_err());
+    exclude(&mut log, unreadable(0..2), 3).unwrap();
+    assert_eq!(exclude(&mut log, unreadable(0..2), 3), Err(Rejection::Repeated));
+    let it = log.first();
+    assert_eq!((it.summary_generations().count(), it.standing_table()), (0, Some(&table)));
+    assert_eq!((it.archived_batches(), it.holders().count()), ((2..4).into(), 4));
+}
+
+#[test]
+fn both_halves_of_a_split_stand_on_the_table_and_their_sizes_add_up() {
+    let (mut log, table) = retired();
+    while log.epoch(0..9) == 1 {
+        let from = log.first().tenure;
+        log.carry_but(&Ranges::default());
+        [Stride::Seat, Stride::Release(from)].into_iter().for_each(|stride| _ = log.take(stride).unwrap());
+    }
+    assert_eq!(log.state.partitions().map(Partition::archived_rows).sum::<u64>(), 16);
+    for half in log.state.partitions() {
+        assert_eq!((half.boundary().batches(), half.standing_table()), (2, Some(&table)));
+        assert!(half.incoming().unwrap().unshared().contains(0) && half.holders_of(table.number()).count() == 4);
+    }
+}
+
+#[test]
+fn a_withdrawal_of_archived_uploads_must_begin_with_trips_that_the_directory_shows() {
+    let mut log = archiving();
+    let (first, last) = (log.filed[0].record.position, log.state.position());
+    let mut account = Account::default();
+    account.add_key(1, first);
+    let accounts = [(driver(0), account), (driver(1), Account { next_sequence: 1, ..Account::default() })].into();
+    let page = borsh::to_vec(&Page { from: ledgerline_committee::PublicKey([0; 32]), until: None, accounts }).unwrap();
+    let mut tree = Tree::default();
+    tree.push(Page::leaf(&page));
+    let withdraw = |log: &mut Log, signer: u32, first| {
+        let enrolment = Enrolment::new(&log.network, &key("enrolment", 0), driver(signer));
+        let account = Proof { index: 0, page: page.clone(), path: Vec::new() };
+        let withdrawal = ArchivedWithdrawal { enrolment, account, first, through: last, made_ms: log.now.time_ms };
+        log.apply(&Entry::Exclusion(Exclusion::OfArchived(Signed::new(
+            &log.network,
+            &key("driver", signer),
+            withdrawal,
+        ))))
+    };
+    assert_eq!(withdraw(&mut log, 0, first), Err(Rejection::Outdated), "no table has that page");
+    for _ in 0..2 {
+        let table = log.next_table(2);
+        let directory = DirectoryRoot { pages: tree.accumulator(1).unwrap(), ..table.directory.clone() };
+        log.apply(&Entry::Draft(log.draft_of(Table { directory, ..table }, ALL).into())).unwrap();
+    }
+    // A driver without trips, one that is not in the archive, and one that would bar earlier versions.
+    for (signer, first) in [(1, first), (2, first), (0, Position(first.0 - 1))] {
+        assert_eq!(withdraw(&mut log, signer, first), Err(Rejection::Malformed));
+    }
+    withdraw(&mut log, 0, first).unwrap();
+    assert!(is_excluded(&log, 0, first));
+    assert_eq!(withdraw(&mut log, 0, first), Err(Rejection::Repeated));
+}
