@@ -199,7 +199,8 @@ impl Network {
 
     fn find_nodes(&self) -> anyhow::Result<Vec<Value>> {
         let nodes = self.run([OsStr::new("local"), "nodes".as_ref(), self.file("network").as_ref()])?;
-        *self.pids() = nodes.iter().filter_map(|node| node["pid"].as_u64()).collect();
+        let running = nodes.iter().filter(|node| node["running"] == true);
+        *self.pids() = running.filter_map(|node| node["pid"].as_u64()).collect();
         Ok(nodes)
     }
 
