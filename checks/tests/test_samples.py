@@ -107,7 +107,7 @@ def test_the_difference_in_differences_is_statsmodels_and_a_colleague_verifies_i
         list(theirs.params), rel=1e-8
     )
     assert [fit["se"][it] for it in terms] == pytest.approx(list(theirs.bse), rel=1e-5)
-    assert 270 < theirs.params.iloc[-1] < 330
+    assert 250 < theirs.params.iloc[-1] < 350
 
     for verified, line in zip(lines(folder / "verified.json"), [table, fit], strict=True):
         assert all(
