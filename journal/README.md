@@ -114,6 +114,7 @@ One file for each decision: the problem, the options that were tried, their numb
 - [Standing studies](standing-studies.md)
 - [Studies](studies.md)
 - [Summaries: a median that does not read old rows](summaries.md)
+- [Never without a summary](standing-summaries.md)
 - [Running figures for the median driver](running-figures.md)
 - [Testing privacy](testing-privacy.md)
 - [The archive's cipher](archive-cipher.md)

@@ -1,5 +1,7 @@
 # Summaries: a median that does not read old rows
 
+What this says of demand and of erasure held under rules 2 and 3. [Rules 4 changed both](standing-summaries.md).
+
 Figures are measured (m) or calculated (c). *The reference* is a committee of 22 with 1.25 million trips in 512 cities, on 50 Mbit/s. A *pass* is one product for each of its rows, or 3.3 s of every link.
 
 ## The problem

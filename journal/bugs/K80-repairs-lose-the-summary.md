@@ -1,6 +1,6 @@
 # K80. A repair that erased trips lost the summary
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by.** Reading every way to lose a summary. A committee of 22 is repaired about as often as a summary takes to make, so it might never have a whole one.
 
@@ -12,9 +12,9 @@
 
 The last two hold in the log from rules 3 on.
 
-**What is left.** With no holder to spare, Seat does not wait for the subtraction. Nor does a Release wait for the summary, once the new committee has itself been drawn again.
-Either wait would put off a repair or an erasure for the sake of speed, so neither was built.
+**What was left.** With no holder to spare, Seat did not wait for the subtraction. Nor did a Release wait for the summary, once the new committee had itself been drawn again.
+Both came of subtracting during the handoff. From rules 4 on [a draw erases only what has been subtracted](../standing-summaries.md), so there is no race, and the summary travels first.
 
-**Test.** The simulator's `summary-churn`, with seven seats, and with four in `open_bugs`. Two tests are in the ledger's `derived/summaries.rs`.
+**Test.** The simulator's `summary-churn`, with seven seats and with four. More are in the ledger's `derived/summaries.rs`.
 
-**Cost.** Jobs share their links with the subtraction during such a handoff.
+**Cost.** A withdrawal that takes effect just before a draw is erased by the next.

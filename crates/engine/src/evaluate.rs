@@ -4,11 +4,11 @@ use ledgerline_committee::gadget::Masks;
 use ledgerline_committee::{Borrower, Context, Halt, Lender};
 use ledgerline_sharing::{Digest, Field, Fp, Product, Runs, Shares, vector};
 
-use crate::Chunk;
 use crate::squares::halves;
 use crate::tally::{Axis, Stretch, Tallies, Tally};
 use crate::values::{Column, Rows, Values};
 use crate::wire::Wire;
+use crate::{Chunk, Run};
 
 /// Runs one round's circuit and tallies on some rows. Returns the sums, and the columns that are kept.
 ///
@@ -68,14 +68,21 @@ fn powers(seed: Digest, chunk: &Chunk, count: usize) -> Vec<Vec<Fp>> {
     if count == 0 {
         return Vec::new();
     }
-    let key = Digest::of("drivers' points", &seed);
-    let point = |driver: Digest| {
-        let hash = key.keyed(&driver.0).0;
-        Fp::new(u64::from_le_bytes(std::array::from_fn(|i| hash[i])))
-    };
-    let points: Vec<_> = chunk.runs.iter().map(|run| point(run.driver)).collect();
+    let points = points(seed, &chunk.runs);
     let ones = Vec::from_iter(chunk.runs.iter().map(|run| Fp::from(!run.is_old)));
-    std::iter::successors(Some(ones), |last| Some(vector::times(last, &points))).take(count).collect()
+    powers_from(ones, &points, count)
+}
+
+/// The point of each run's driver.
+pub fn points(seed: Digest, runs: &[Run]) -> Vec<Fp> {
+    let key = Digest::of("drivers' points", &seed);
+    let point = |hash: [u8; 32]| Fp::new(u64::from_le_bytes(std::array::from_fn(|i| hash[i])));
+    runs.iter().map(|run| point(key.keyed(&run.driver.0).0)).collect()
+}
+
+/// For each of so many exponents, some weights times that power of their points.
+pub(crate) fn powers_from(weights: Vec<Fp>, points: &[Fp], count: usize) -> Vec<Vec<Fp>> {
+    std::iter::successors(Some(weights), |last| Some(vector::times(last, points))).take(count).collect()
 }
 
 /// For each bucket, whether each run is new and its driver's is that one.

@@ -14,6 +14,8 @@ use ledgerline_committee::{Context, Halt};
 use ledgerline_query::{LIMB_BITS, in_triangle};
 use ledgerline_sharing::{Fp, Shares};
 
+use crate::MAX_SCANNED;
+
 /// Half of what a carry takes, which leaves room for what is split off the place below.
 const PLACE_LIMIT: u128 = 1 << 60;
 /// Half of what a split takes. Each partition may give a stripe one row more than its share, and the other half is room
@@ -31,6 +33,9 @@ struct Place {
     pairs: Vec<[usize; 2]>,
     /// If their total could pass the limit, how many sums it is sent in. That is a power of two.
     stripes: Option<usize>,
+    /// Of their total.
+    #[borsh(skip)]
+    bound: u128,
 }
 
 /// The sum of the product of two numbers.
@@ -56,8 +61,10 @@ impl Entry {
         let bound = places.iter().rev().fold(0, |sum: u128, (bound, _)| (sum.min(1 << 64) << LIMB_BITS) + bound);
         let is_wide = bound >= Fp::MODULUS.into();
         let place = |(bound, pairs): (u128, _)| {
-            let stripes = (bound.div_ceil(STRIPE_LIMIT) as usize).next_power_of_two();
-            Place { pairs, stripes: (is_wide && bound >= PLACE_LIMIT).then_some(stripes) }
+            // No row that a summary counts goes into a stripe.
+            let scanned = bound / u128::from(rows.max(1)) * u128::from(rows.min(MAX_SCANNED));
+            let stripes = (scanned.div_ceil(STRIPE_LIMIT) as usize).next_power_of_two();
+            Place { pairs, stripes: (is_wide && bound >= PLACE_LIMIT).then_some(stripes), bound }
         };
         Self { places: places.into_iter().map(place).collect(), is_wide }
     }
@@ -186,6 +193,15 @@ impl CrossProducts {
             Shares::sum(&Vec::from_iter(place.pairs.iter().flat_map(|pair| by_stripe(pair).chunks(stripes))))
         });
         Shares::concat(sums)
+    }
+
+    /// Whether each next place has room for what a summary puts there in place of stripes, beside what it is lent.
+    pub fn can_do_without_stripes(&self) -> bool {
+        self.entries.iter().all(|entry| {
+            let own = |at| entry.places.get(at).filter(|it: &&Place| it.stripes.is_none()).map_or(0, |it| it.bound);
+            let mut striped = (1..).zip(&entry.places).filter(|(_, place)| place.stripes.is_some());
+            striped.all(|(next, place)| (place.bound >> LIMB_BITS) + own(next) + 2 * u128::from(LENT) < 2 * PLACE_LIMIT)
+        })
     }
 
     /// Where the places lie that are striped.

@@ -1,13 +1,14 @@
 //! A job, and which round follows some progress.
 
 use std::borrow::Cow;
+use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_query::budget::{FOR_CIRCUITS, metered};
 use ledgerline_query::{
-    Analysis, Class, Expr, Filter, Format, Measure, Op, Outputs, Plan, Rate, Refusal, Regression, SecondPass, Table,
-    cell_bytes,
+    Analysis, Class, Expr, Filter, Format, Measure, Op, Outputs, PageKind, Plan, Rate, Refusal, Regression, SecondPass,
+    Table, cell_bytes,
 };
 use ledgerline_sharing::{Digest, Shares};
 
@@ -26,8 +27,10 @@ use crate::study::{AuditRound, StudyJob, StudyProgress};
 use crate::table::{Abandoned, Cells, Leading, Query, TableRound};
 use crate::{ChunkLimit, Cost};
 
-/// The most rows that a version may have. Any one column can be summed over so many without wrapping.
-pub const MAX_ROWS: u64 = 1 << 32;
+/// The most rows that a version may have.
+pub const MAX_ROWS: u64 = 1 << 40;
+/// The most of those that a job may read, if a summary counts the rest. Any one column can be summed over so many without wrapping.
+pub const MAX_SCANNED: u64 = 1 << 32;
 /// How many times its limit of runs a chunk may have, where one driver's cannot be parted.
 const MOST_OVERFILL: usize = 4;
 
@@ -38,7 +41,8 @@ pub struct Terms {
     pub min_drivers: usize,
     /// At least the number of rows in the version, over all partitions and with their padding. Exactness rests on it.
     pub rows: u64,
-    /// Gives each driver a point for the enough-drivers test. Nobody may know it before the version is fixed.
+    /// Gives each driver a point for the enough-drivers test. Whoever knows it before the version is fixed could, with
+    /// much work, have a cell withheld.
     pub seed: Digest,
 }
 
@@ -55,6 +59,8 @@ pub struct Progress {
     pub(crate) abandoned: Option<Abandoned>,
     /// If some quantile was outside its [window](crate::guess), which part each was in.
     pub(crate) missed: Vec<u8>,
+    /// The cells whose quantiles are [sought no further](Job::within_summary).
+    pub(crate) beyond: BTreeSet<u32>,
     /// Of a study, this and the number of the round are all that there is.
     pub(crate) study: Option<Box<StudyProgress>>,
 }
@@ -141,14 +147,14 @@ impl Job {
     /// The same job, which looks [near an earlier answer](crate::guess) to its question first. `None` unless a summary serves that,
     /// since it would more than double a scan.
     pub fn near(&self, earlier: Outputs) -> Option<Self> {
-        let (Outputs::Cells(cells), Query { table, terms, .. }) = (earlier, &**self.query.as_ref()?) else {
+        let (Outputs::Cells(cells), Query { table, terms, ceiling, .. }) = (earlier, &**self.query.as_ref()?) else {
             return None;
         };
         let fits =
             cells.len() == table.grouping.cells() && cells.iter().flatten().all(|it| it.len() == table.measures.len());
         (fits && table.audit.is_none() && self.whole.is_none()).then_some(())?;
         let reading = Reading::new(self.trips(), table, terms.rows, false);
-        let query = Query { table: table.clone(), reading, terms: *terms, guess: Some(cells) };
+        let query = Query { table: table.clone(), reading, terms: *terms, guess: Some(cells), ceiling: *ceiling };
         let job = Self { query: Some(query.into()), ..self.clone() };
         let first = job.round(&Progress::default()).ok()?;
         let has_windows = matches!(&first.home, Home::Table(round) if !round.windows.is_empty());
@@ -158,6 +164,21 @@ impl Job {
     /// A study on the same terms.
     pub(crate) fn standing_for(self, plan: Plan, study: StudyJob) -> Self {
         Self { plan: plan.into(), query: None, whole: None, study: Some(study.into()), limit: Arc::default(), ..self }
+    }
+
+    /// The same job, for a pool that is too large to scan. A cell with a quantile that the summary has only a range for is then withheld,
+    /// and the others are answered. `None` unless a summary serves its quantiles.
+    pub fn within_summary(&self) -> Option<Self> {
+        let Query { table, terms, guess, .. } = &**self.query.as_ref()?;
+        let first = self.round(&Progress::default()).ok()?;
+        let has_quantiles = matches!(&first.home, Home::Table(round) if !round.searches.is_empty());
+        (has_quantiles && table.audit.is_none() && self.whole.is_none() && first.lookup().is_some()).then_some(())?;
+        let pages = self.format.schema().summary_pages();
+        let cents: usize = pages.iter().filter(|it| matches!(it.kind, PageKind::Cents(_))).map(|it| it.width).sum();
+        let reading = Reading::new(self.trips(), table, terms.rows, false);
+        let ceiling = Some(cents as i128);
+        let query = Query { table: table.clone(), reading, terms: *terms, guess: guess.clone(), ceiling };
+        Some(Self { query: Some(query.into()), ..self.clone() })
     }
 
     /// The same job, whose rows are read in another way.
@@ -178,14 +199,14 @@ impl Job {
         gain: Option<usize>,
         clamps: bool,
     ) -> Result<Self, Refusal> {
-        too_large("rows to read", terms.rows as usize, MAX_ROWS as usize)?;
+        too_large("rows in a version", terms.rows as usize, MAX_ROWS as usize)?;
         too_large("drivers to tell apart in a cell", terms.min_drivers.max(gain.unwrap_or(0)), MAX_SUMS.isqrt())?;
         let query =
             if let (Analysis::Table(table), None) = (plan.analysis(), gain) { Some(table.clone()) } else { None }.map(
                 |table| {
                     let reading =
                         Reading::new(Subject { format: format.clone(), cells: None }, &table, terms.rows, clamps);
-                    Arc::new(Query { table, reading, terms, guess: None })
+                    Arc::new(Query { table, reading, terms, guess: None, ceiling: None })
                 },
             );
         let (limit, on_figures) = Default::default();
@@ -203,6 +224,12 @@ impl Job {
             too_large("cities to count one driver across", limit.cities, MOST_OVERFILL * limit.runs)?;
         }
         Ok(job)
+    }
+
+    /// Refuses it if it might read more than [`MAX_SCANNED`] rows, of so many partitions with at most so many each.
+    pub fn can_scan(&self, partitions: usize, rows: u64) -> Result<(), Refusal> {
+        let scanned = self.terms.rows.min(rows.saturating_mul(partitions as u64));
+        too_large("rows to read", scanned as usize, MAX_SCANNED as usize)
     }
 
     /// Refuses it if a member could not keep what it makes of a partition with so many rows and logbooks.

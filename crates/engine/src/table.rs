@@ -32,6 +32,8 @@ pub(crate) struct Query {
     pub terms: Terms,
     /// An earlier answer, [near which](crate::guess) its quantiles are sought first.
     pub guess: Option<Cells>,
+    /// A cell with a quantile from here on is [left at its leading digit](crate::Job::within_summary).
+    pub ceiling: Option<i128>,
 }
 
 /// Where the home finds a query's sums in one round.
@@ -64,6 +66,11 @@ fn published(table: &Table, cells: &Cells, measure: usize) -> impl Iterator<Item
         .map(move |(cell, measures)| (cell, measures[measure]))
 }
 
+/// Those of them in which its next digit is sought.
+fn sought(table: &Table, progress: &Progress, measure: usize) -> impl Iterator<Item = (usize, i128)> {
+    published(table, &progress.cells, measure).filter(|&(cell, _)| !progress.beyond.contains(&(cell as u32)))
+}
+
 /// For each cell, where one of some sums lies.
 fn place(sums: &ByCell, at: usize) -> Vec<usize> {
     sums.iter().map(|sums| sums.start + at).collect()
@@ -83,7 +90,7 @@ impl Query {
     /// Its first pass, for rows that all have their derived columns.
     pub fn with_derived(&self) -> Option<Pass> {
         let reading = self.reading.with_derived(&self.table, self.terms.rows)?;
-        let query = Arc::new(Self { table: self.table.clone(), reading, terms: self.terms, guess: self.guess.clone() });
+        let query = Arc::new(Self { table: self.table.clone(), reading, guess: self.guess.clone(), ..*self });
         Some(TableRound::new(&query, &Progress::default()).ok()?.0)
     }
 
@@ -103,7 +110,7 @@ impl Query {
                 cells[cell].as_mut()?[measure] = descent.floor_after(floor, round)?;
             }
         }
-        Some(Progress { round, cells, fat: later.fat.clone(), missed: later.missed.clone(), ..Progress::default() })
+        Some(Progress { round, cells, abandoned: None, study: None, ..later.clone() })
     }
 
     /// Whether any quantile lies where its ladder does not tell values apart.
@@ -116,14 +123,20 @@ impl Query {
         })
     }
 
+    /// The cells that have a quantile at the ceiling or above.
+    fn beyond(&self, cells: &Cells) -> impl Iterator<Item = u32> {
+        let floors = self.descents().flat_map(|(measure, ..)| published(&self.table, cells, measure));
+        floors.filter(|&(_, floor)| self.ceiling.is_some_and(|ceiling| floor >= ceiling)).map(|(cell, _)| cell as u32)
+    }
+
     /// Whether a later round has a digit to find. `None` if the progress cannot be this table's.
-    fn goes_on(&self, Progress { round, cells, .. }: &Progress) -> Option<bool> {
+    fn goes_on(&self, progress @ Progress { round, cells, .. }: &Progress) -> Option<bool> {
         let Table { grouping, measures, .. } = &*self.table;
         if cells.len() != grouping.cells() || cells.iter().flatten().any(|cell| cell.len() != measures.len()) {
             return None;
         }
         self.descents().try_fold(false, |any, (measure, _, descent)| {
-            published(&self.table, cells, measure)
+            sought(&self.table, progress, measure)
                 .try_fold(any, |any, (_, floor)| Some(any | descent.goes_on(floor, *round)?))
         })
     }
@@ -242,9 +255,9 @@ impl TableRound {
     }
 
     fn resume(&mut self, tallies: &mut Tallies, groups: &Groups) {
-        let (Progress { round, cells, .. }, mut kept) = (&self.progress, 0..);
+        let (Progress { round, .. }, mut kept) = (&self.progress, 0..);
         for (measure, among, descent) in self.query.descents() {
-            let floors = published(&self.query.table, cells, measure);
+            let floors = sought(&self.query.table, &self.progress, measure);
             self.searches.extend(descent.resume(tallies, groups, (among, &mut kept), *round as usize, floors));
         }
     }
@@ -330,14 +343,16 @@ impl TableRound {
             let progress = Progress { abandoned: Some(Abandoned { cells, fat }), ..Progress::default() };
             return Ok(Conclusion::Next { progress, kept: Shares::default() });
         }
-        let progress = Progress { round: self.progress.round + 1, cells, fat, missed, ..Progress::default() };
+        let beyond = self.query.beyond(&cells).chain(self.progress.beyond.iter().copied()).collect();
+        let progress = Progress { round: self.progress.round + 1, cells, fat, missed, beyond, ..Progress::default() };
         Ok(match self.query.goes_on(&progress) {
             Some(true) if !has_hit => Conclusion::Next { progress, kept },
             _ if self.query.table.audit.is_some() => {
                 let cells = self.query.table.without_tests(&progress.cells);
                 Conclusion::Done(Outputs::AuditedCells { fat: progress.fat, cells })
             }
-            _ => Conclusion::Done(Outputs::Cells(progress.cells)),
+            _ if progress.beyond.is_empty() => Conclusion::Done(Outputs::Cells(progress.cells)),
+            _ => Conclusion::Done(Outputs::PartlyBeyond { cells: progress.cells, beyond: progress.beyond }),
         })
     }
 

@@ -134,7 +134,9 @@ impl Post {
         let ((seat, uncut), round) = (uncut.expect("the post holds the sender"), leg.round.clone());
         let (limit, lookup, figures) =
             blocking(move || (round.limit(), round.lookup().cloned(), held.read_by(&round))).await;
-        let mut summary = summary.filter(|_| lookup.is_some() && self.work.reads_all());
+        let has_its_pages =
+            |summary: &Summary| lookup.as_ref().is_some_and(|it| it.pages().all(|page| page < summary.pages));
+        let mut summary = summary.filter(|summary| has_its_pages(summary) && self.work.reads_all());
         let retired = self.retired(&seat, &leg.round, &mut summary).await;
         // A driver's retired rows must be summed with the rest.
         let (around, figures) = (summary.zip(lookup), figures.filter(|_| retired.is_none()));
@@ -230,7 +232,7 @@ impl Post {
                     let around = around.and_then(|around| {
                         let mut cuts = cut_around(packs, &around, (&version, position, below), is_old, limit)?;
                         let beside =
-                            |it: &Retired| it.cut_beside((packs, &mut cuts), (&around.0, exclusions), counts, is_old);
+                            |it: &Retired| it.cut_beside((packs, &mut cuts), (&around, exclusions), counts, is_old);
                         retired.iter().for_each(beside);
                         Some(cuts)
                     });

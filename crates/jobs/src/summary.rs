@@ -33,8 +33,11 @@ pub(super) fn cut_around(
     let pages = lookup.pages().map(|page| summary.page(page).number()).collect();
     let mut cuts = vec![Cut::without_rows(pages).being(Term::LookedUp(lookup.clone()))];
     cuts.extend(cut_with_packs(packs, &added, &is_old, limit));
+    // These are in the tests only if the summary has put them there.
     cuts.extend(
-        cut_with_packs(packs, &subtracted, |_, _| true, limit).into_iter().map(|cut| cut.being(Term::Subtracted)),
+        cut_with_packs(packs, &subtracted, |_, _| lookup.tests().is_some(), limit)
+            .into_iter()
+            .map(|cut| cut.being(Term::Subtracted)),
     );
     let tested =
         lookup.tests().into_iter().flat_map(|tests| cut_with_packs(packs, &common, |_, _| false, tests.own_limit()));

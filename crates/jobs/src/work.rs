@@ -7,9 +7,11 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, Mutex, OnceLock};
 
 use ledgerline_committee::{Committee, PublicKey, Task};
-use ledgerline_engine::{Job, Progress, Round, Terms};
+use ledgerline_engine::{Job, Progress, Round, STANDING_SEED, Terms};
+use ledgerline_ledger::archive::Reading;
 use ledgerline_ledger::{
-    self as ledger, Extent, Hindrance, JobId, JobRequest, Lane, PartitionId, Position, Sampling, Snapshot, Version,
+    self as ledger, Declaration, Extent, Hindrance, JobId, JobRequest, Lane, PartitionId, Position, Sampling, Snapshot,
+    Version,
 };
 use ledgerline_messages::rounds::Ready;
 use ledgerline_messages::wire::Message;
@@ -44,6 +46,8 @@ pub(super) struct Work {
     small_cities: SmallCities,
     /// The outputs of an earlier job with the same question.
     guess: Option<Arc<Vec<u8>>>,
+    /// Whether some partition has more retired rows than a job may read.
+    is_too_large_to_scan: bool,
     /// The position of the request.
     pub(crate) asked: Position,
     pub(crate) home: PartitionId,
@@ -111,6 +115,10 @@ impl Work {
             sampling: current.state.sampling(jobs.node.network(), job),
             small_cities,
             guess: current.state.guess_for(job),
+            is_too_large_to_scan: current
+                .state
+                .partitions()
+                .any(|it| it.boundary_for(job.began_ms).extent.rows > Reading::MOST_ROWS),
             asked: job.asked,
             home,
             is_test: job.is_test,
@@ -142,10 +150,18 @@ impl Work {
     pub(crate) async fn plan(self: &Arc<Self>) -> Result<&Job, &Refusal> {
         let work = self.clone();
         let plan = move || {
+            // Reviewed questions of an edition keep points that nobody can foresee.
+            let is_standard = matches!(work.request.declaration, Declaration::Rates | Declaration::Sums);
+            let is_standing =
+                work.old_until.is_none() && (is_standard || !work.node.network().parameters().has_editions());
             let terms = Terms {
                 min_drivers: work.node.network().parameters().min_drivers as usize,
                 rows: work.version.extent.rows,
-                seed: Digest::of("drivers' points", &(work.id, work.version)),
+                seed: if is_standing {
+                    *STANDING_SEED
+                } else {
+                    Digest::of("drivers' points", &(work.id, work.version))
+                },
             };
             let (format, reviewers) = (work.format.clone(), work.node.network().parameters().reviewers);
             let plan = Plan::to_run(format.schema(), &work.request.question, reviewers)?;
@@ -157,6 +173,8 @@ impl Work {
             } else {
                 Job::new(format, plan, terms)?
             };
+            let job = work.is_too_large_to_scan.then(|| job.within_summary()).flatten().unwrap_or(job);
+            job.can_scan(work.node.replica().current().state.partitions().len(), work.widest.rows)?;
             let fitting = |job: Job| job.fits(work.widest.rows, work.widest.logbooks).map(|()| job);
             let near = |job: &Job| fitting(job.near(borsh::from_slice(work.guess.as_ref()?).ok()?)?).ok();
             fitting(job).map(|job| near(&job).unwrap_or(job))

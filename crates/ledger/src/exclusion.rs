@@ -316,14 +316,14 @@ impl Exclusions {
         in_effect.filter(move |(driver, effective)| *effective > after && range.covers(driver))
     }
 
-    /// Whether versions at two positions may differ in which they leave out, of the uploads in a range that were saved until a third.
-    pub fn differ(&self, range: Span, until: Position, versions: [Position; 2]) -> bool {
+    /// The drivers in a range of whose uploads up to some position two versions may leave out different ones.
+    pub fn differing(&self, range: Span, until: Position, versions: [Position; 2]) -> BTreeSet<PublicKey> {
         let differs = |removal: &Removal| {
             let left_out = |at| removal.leaves_out(at).map(|(saved, _)| *saved.start()..=until.min(*saved.end()));
             let [one, other] = versions.map(|at| left_out(at).filter(|saved| !saved.is_empty()));
             one != other
         };
-        self.all().any(|(driver, removal)| differs(removal) && range.covers(&driver))
+        self.all().filter(|(driver, removal)| differs(removal) && range.covers(driver)).map(|it| it.0).collect()
     }
 
     /// A position as of which every erased upload of the drivers in a range is [left out](Self::excludes).

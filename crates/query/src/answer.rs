@@ -1,6 +1,6 @@
 //! What a job opens, and what the analyst makes of it.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::fmt;
 use std::mem::discriminant;
 
@@ -41,6 +41,14 @@ pub enum Outputs {
     },
     /// Those of all a study's questions.
     Study(StudyOutputs),
+    /// A table of a pool that is too large to scan.
+    PartlyBeyond {
+        /// As ever, but with the least that each quantile can be in some.
+        #[borsh(serialize_with = "cell_bytes::write", deserialize_with = "cell_bytes::read")]
+        cells: Vec<Option<Vec<i128>>>,
+        /// Those: they have a quantile that the summary has only a range for.
+        beyond: BTreeSet<u32>,
+    },
 }
 
 /// A finished job. As JSON it is the fields of the `done` event.
@@ -78,6 +86,9 @@ pub struct Rows {
     /// Those of them that WHERE plainly rules out, so that no drivers could have filled them.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub withheld_unasked: Vec<Vec<Value>>,
+    /// Those of them that have enough drivers, and a quantile of pay so high that only a scan of the archive could find it.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub withheld_beyond: Vec<Vec<Value>>,
     /// The keys of each row that LIMIT or OFFSET has cut though a figure that orders it is withheld. It may belong among the rows.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub withheld_unranked: Vec<Vec<Value>>,
@@ -107,7 +118,9 @@ pub struct Rows {
 impl Rows {
     /// The cells that are withheld for too few drivers, and for no plainer reason.
     pub fn withheld_thin(&self) -> Vec<&Vec<Value>> {
-        let others = HashSet::<_>::from_iter(self.withheld_small.iter().chain(&self.withheld_unasked));
+        let others = HashSet::<_>::from_iter(
+            self.withheld_small.iter().chain(&self.withheld_unasked).chain(&self.withheld_beyond),
+        );
         self.withheld.iter().filter(|it| !others.contains(it)).collect()
     }
 }

@@ -262,6 +262,9 @@ impl Plan {
             (Analysis::Table(table), Outputs::Cells(cells)) => {
                 table.finish(cells, &self.units, self.finishing.is_full).map(Answer::Rows)
             }
+            (Analysis::Table(table), Outputs::PartlyBeyond { cells, beyond }) => {
+                table.finish_without((cells, beyond), &self.units, self.finishing.is_full).map(Answer::Rows)
+            }
             (Analysis::Regression(regression), Outputs::CrossProducts(sums)) => {
                 self.fit(regression, (sums, false), None).map(Answer::Fit)
             }

@@ -1,7 +1,8 @@
-//! What a summary holds: how many trips each city has at each hourly pay, and the cross-products of each platform and service.
+//! What a summary holds: how many trips each city has at each hourly pay, the cross-products of each platform and service, and
+//! the power sums of the drivers of either.
 //!
 //! It is cut into *pages*, each a small table that is made and stored by itself. Their order and their shapes give stored shares
-//! their meaning, so an upgrade that changes either must drop every summary.
+//! their meaning. So new pages go last, and an update counts every row into those that its source lacks.
 
 use crate::derived::FACTORS;
 use crate::{Attribute, Schema, Storage, Tier};
@@ -16,6 +17,8 @@ pub enum PageKind {
     /// A row for each platform and service. Its columns sum the product of each two of 1 and the [numbers](SummaryPage::NUMBERS):
     /// first all their low places, of [`LIMB_BITS`](crate::LIMB_BITS) and not carried, and then their high ones.
     Moments,
+    /// A row for each place, and then one for each platform and service. Each column sums a power of the point of each trip's driver.
+    Drivers,
 }
 
 /// One page of a summary.
@@ -36,6 +39,9 @@ impl SummaryPage {
     pub const MOMENTS: usize = (FACTORS.len() + 1) * (FACTORS.len() + 2) / 2;
     /// Their leading digits tell the rows of that page apart. The last changes fastest.
     pub const KEYS: [Attribute; 2] = [Attribute::Platform, Attribute::Service];
+
+    /// How many powers are kept, which tells whether there are up to 20 drivers.
+    pub const POWERS: usize = 39;
 
     /// How many elements it has.
     pub fn elements(self) -> usize {
@@ -58,11 +64,10 @@ impl Schema {
         let mut pages = vec![by_city(PageKind::Leading, buckets(Attribute::HourlyPay))];
         pages.extend((0..usual.buckets as usize).map(|it| by_city(PageKind::Cents(it), usual.bucket_width() as usize)));
         let rows = SummaryPage::KEYS.map(buckets).iter().product();
-        pages.extend((rows > 0).then_some(SummaryPage {
-            kind: PageKind::Moments,
-            width: 2 * SummaryPage::MOMENTS,
-            rows,
-        }));
+        if rows > 0 {
+            pages.push(SummaryPage { kind: PageKind::Moments, width: 2 * SummaryPage::MOMENTS, rows });
+            pages.push(SummaryPage { kind: PageKind::Drivers, width: SummaryPage::POWERS, rows: self.places() + rows });
+        }
         pages
     }
 }

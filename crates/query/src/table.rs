@@ -3,6 +3,7 @@
 mod withheld;
 
 use std::cmp::Ordering;
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use dashu_ratio::RBig;
@@ -208,6 +209,22 @@ impl Table {
         self.rows(&self.without_tests(cells), units, is_full)
     }
 
+    /// The same, with some cells withheld since their quantiles were not found.
+    pub(crate) fn finish_without(
+        &self,
+        (cells, beyond): (&[Option<Vec<i128>>], &BTreeSet<u32>),
+        units: &[Option<Unit>],
+        is_full: bool,
+    ) -> Result<Rows, Refusal> {
+        let mut cells = cells.to_vec();
+        for &at in beyond {
+            cells.get_mut(at as usize).and_then(Option::take).ok_or(Refusal::ForeignOutputs)?;
+        }
+        let rows = self.finish(&cells, units, is_full)?;
+        let keys = |&at: &u32| self.grouping.labels(at as usize).into_iter().map(written).collect();
+        Ok(Rows { withheld_beyond: beyond.iter().map(keys).collect(), ..rows })
+    }
+
     pub(crate) fn rows(
         &self,
         cells: &[Option<Vec<Option<i128>>>],
@@ -285,6 +302,7 @@ impl Table {
             withheld: labels(&|_| true, reasons.other_years()),
             withheld_small: labels(&is_small, Vec::new()),
             withheld_unasked: labels(&|at| reasons.is_unasked(at), reasons.other_years()),
+            withheld_beyond: Vec::new(),
             withheld_unranked: unranked,
             withheld_partly_small: is_partly_small,
             is_all_withheld: withheld.len() == cells.len(),

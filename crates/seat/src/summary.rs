@@ -21,8 +21,6 @@ pub struct Difference {
     pub subtracted: Selection,
     /// Both, as far as they were asked for.
     pub common: Selection,
-    /// Whether the two may differ in retired uploads too, of which the index knows nothing.
-    pub archived: bool,
 }
 
 impl Selection {
@@ -54,7 +52,7 @@ impl Selection {
 }
 
 impl Index {
-    /// It must have read the records of all the batches. `is_wanted` picks among the uploads that both count.
+    /// It must have read the records of all the batches, and leaves out those that are retired. `is_wanted` picks among the uploads that both count.
     pub fn difference(
         &self,
         exclusions: &Exclusions,
@@ -63,7 +61,6 @@ impl Index {
     ) -> Difference {
         let (mut difference, mut either) = (Difference::default(), summary.0.clone());
         either.add(target.0);
-        difference.archived = self.differ_in_archive(exclusions, [summary, target]);
         for saved in either.without(&(0..self.start()).into()).iter().filter_map(|number| self.get(number)) {
             let counts = |(batches, at): Counted, driver: &PublicKey| {
                 batches.contains(saved.number) && !exclusions.excludes(at, driver, saved.position)
@@ -76,13 +73,6 @@ impl Index {
                 .push(saved, runs.iter().map(|run| run.1 == [true; 2] && is_wanted(saved.position, run.0)));
         }
         difference
-    }
-
-    /// Whether two counts may differ in retired uploads.
-    pub fn differ_in_archive(&self, exclusions: &Exclusions, counts: [Counted; 2]) -> bool {
-        let [summary, target] = counts.map(|(batches, _)| batches.below(self.start()));
-        summary != target
-            || !target.is_empty() && exclusions.differ(self.range(), self.retired_until(), counts.map(|it| it.1))
     }
 }
 

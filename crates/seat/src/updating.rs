@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use ledgerline_ledger::{Exclusions, Partition, Position, Ranges, State, Summary, SummaryDue};
+use ledgerline_ledger::{Boundary, Exclusions, Partition, Position, Ranges, State, Summary, SummaryDue};
 
 use super::{Index, Saved, Seat};
 
@@ -23,9 +23,21 @@ pub struct NextPage {
     pub to: Summary,
     /// The saved batches that are read from packs.
     pub packed: Ranges,
+    /// Those before this are read from the archive.
+    pub boundary: Boundary,
 }
 
 impl NextPage {
+    fn new(partition: &Partition, from: Option<&Summary>, to: Summary) -> Self {
+        Self { from: from.cloned(), to, packed: partition.packed_for(0), boundary: partition.boundary().clone() }
+    }
+
+    /// Whether it adds retired batches. That takes weeks for each year of them.
+    pub fn remakes(&self) -> bool {
+        let counted = self.from.as_ref().map_or(0, Summary::end);
+        counted < self.to.end().min(self.boundary.batches())
+    }
+
     /// Whether it only follows exclusions, for which an erasure may be waiting.
     pub fn adds_no_batch(&self) -> bool {
         self.from.as_ref().is_some_and(|from| from.batches == self.to.batches)
@@ -42,13 +54,14 @@ struct Planner<'a> {
     exclusions: &'a Exclusions,
     group_rows: usize,
     generation: u32,
+    pages: usize,
 }
 
 impl Planner<'_> {
     fn page(&self, from: Option<&Summary>, end: u64, exclusions: Position) -> NextPage {
         let batches = Ranges::from(0..end).without(&self.partition.lost);
         let to = Summary { generation: self.generation, batches, exclusions, pages: 0 };
-        NextPage { from: from.cloned(), to, packed: self.partition.packed_for(0) }
+        NextPage::new(self.partition, from, to)
     }
 
     fn kept(&self, batches: Range<u64>) -> Ranges {
@@ -60,16 +73,19 @@ impl Planner<'_> {
         self.kept(batches).iter().map(|number| self.index.get(number).map(cost)).sum()
     }
 
-    /// Follows the exclusions that have taken effect since a generation, or else adds rows to it.
+    /// Follows the exclusions that have taken effect since a generation, or else gives it the pages that it lacks, or else adds rows.
     fn update(&self, from: Option<&Summary>) -> Option<NextPage> {
-        from.and_then(|from| self.subtraction(from)).or_else(|| self.addition(from))
+        let completion = || from.filter(|it| it.pages < self.pages).map(|it| self.page(from, it.end(), it.exclusions));
+        from.and_then(|from| self.subtraction(from)).or_else(completion).or_else(|| self.addition(from))
     }
 
     fn subtraction(&self, from: &Summary) -> Option<NextPage> {
+        // Only the key table's directory knows how many retired rows a driver has.
+        let retired = if self.partition.boundary().batches() > 0 { self.group_rows / 2 } else { 0 };
         let mut costs = BTreeMap::<Position, usize>::new();
         for (driver, effective) in self.exclusions.since(from.exclusions, self.partition.range) {
             *costs.entry(effective).or_default() +=
-                self.index.rows_of(&driver) + ROWS_OF_A_RUN * self.index.uploads_of(&driver).len();
+                retired + self.index.rows_of(&driver) + ROWS_OF_A_RUN * self.index.uploads_of(&driver).len();
         }
         let mut total = 0;
         let has_room = |(_, cost): &(Position, usize)| {
@@ -81,25 +97,36 @@ impl Planner<'_> {
         Some(self.page(Some(from), from.end(), last))
     }
 
-    /// It takes whole row groups, so that more uploads seldom change it, and stops where the archive ends.
+    /// As of its last batch, it leaves out the uploads that wait to replace withdrawn ones, as every version then does.
     fn addition(&self, from: Option<&Summary>) -> Option<NextPage> {
-        let (start, lasting_end) = (from.map_or(0, Summary::end), self.partition.lasting_end());
-        let stop = self.kept(start..lasting_end).iter().last();
+        let (start, before) = from.map_or((0, Position(0)), |from| (from.end(), from.exclusions));
+        let (last, saved) = self.last_retired(start).or_else(|| self.last_indexed(start))?;
+        let effective = self.exclusions.since(before, self.partition.range).map(|it| it.1);
+        Some(self.page(from, last + 1, effective.fold(before.max(saved), Position::max)))
+    }
+
+    /// The last batch that one update adds, if it begins with retired ones, and a position by which that was saved. It goes by their mean size.
+    fn last_retired(&self, start: u64) -> Option<(u64, Position)> {
+        let boundary = self.partition.boundary();
+        let rows = u128::from(boundary.batches()) * (MOST_ADDED * self.group_rows / 2) as u128;
+        let most = usize::try_from(rows / u128::from(boundary.extent.rows.max(1))).unwrap_or(usize::MAX);
+        Some((self.kept(start..boundary.batches()).iter().take(most.max(1)).last()?, boundary.position))
+    }
+
+    /// The same in the window. It takes whole row groups, so that more uploads seldom change it, and stops where the archive ends.
+    fn last_indexed(&self, start: u64) -> Option<(u64, Position)> {
+        let stop = self.kept(start..self.partition.lasting_end()).as_slice().last().map(|last| last.end - 1);
         let (mut last, mut rows, mut total) = (None, 0, 0);
         for saved in self.kept(start..self.partition.extent.batches).iter().map_while(|number| self.index.get(number)) {
             (rows, total) = (rows + saved.rows(), total + cost(saved));
             if rows >= self.group_rows || Some(saved.number) == stop {
-                (last, rows) = (Some(saved), 0);
+                (last, rows) = (Some((saved.number, saved.position)), 0);
                 if total >= MOST_ADDED * self.group_rows || Some(saved.number) == stop {
                     break;
                 }
             }
         }
-        // As of its last batch, it leaves out the uploads that wait to replace withdrawn ones, as every version then does.
-        let before = from.map_or(Position(0), |from| from.exclusions);
-        let effective = self.exclusions.since(before, self.partition.range).map(|it| it.1);
-        let last = last?;
-        Some(self.page(from, last.number + 1, effective.fold(before.max(last.position), Position::max)))
+        last
     }
 
     /// The next lasting generation, where the working one has passed the archive's end. As a rule it is that one less its last rows.
@@ -123,20 +150,16 @@ impl Seat {
     pub fn next_page(&self, state: &State, partition: &Partition) -> Option<NextPage> {
         let SummaryDue { from, draft, next: generation } = state.summary_due(self.node.network(), partition)?;
         if let Some(draft) = draft {
-            return Some(NextPage { from: from.cloned(), to: draft.clone(), packed: partition.packed_for(0) });
+            return Some(NextPage::new(partition, from, draft.clone()));
         }
         let (index, group_rows) = (&*self.index.borrow(), self.node.network().parameters().row_group_rows() as usize);
-        let planner = Planner { index, partition, exclusions: state.exclusions(), group_rows, generation };
+        let pages = self.format.schema().summary_pages().len();
+        let planner = Planner { index, partition, exclusions: state.exclusions(), group_rows, generation, pages };
         let lasting = partition.lasting_summary(state.roster());
         let mut updates = [planner.update(from), from.and_then(|working| planner.lasting_update(working, lasting))];
         if lasting.map(|it| it.generation) < from.map(|it| it.generation) {
             updates.reverse();
         }
-        let is_indexed = |NextPage { from, to, .. }: &NextPage| {
-            let none = Ranges::default();
-            let before = from.as_ref().map_or((&none, Position(0)), |from| (&from.batches, from.exclusions));
-            !index.differ_in_archive(state.exclusions(), [before, (&to.batches, to.exclusions)])
-        };
-        updates.into_iter().flatten().find(is_indexed)
+        updates.into_iter().flatten().next()
     }
 }

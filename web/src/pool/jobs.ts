@@ -37,6 +37,7 @@ export interface Rows {
   /** Those of the withheld cells that have only small cities, which this edition does not show. */
   withheld_small?: Value[][];
   /** Those that the question's WHERE rules out. */
+  withheld_beyond?: Value[][];
   withheld_unasked?: Value[][];
   /** Whether something else that is withheld takes in a small city beside others. */
   withheld_unranked?: Value[][];

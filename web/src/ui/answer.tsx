@@ -119,7 +119,8 @@ function Cells(answer: Shown) {
     (at) => isNumeric(answer, at) && !rows.some((row) => Array.isArray(row[at])),
   );
   const isCharted = rows.length > 1 && key_columns.length > 0 && numbers.length > 0;
-  const explained = new Set([...small, ...(answer.withheld_unasked ?? [])].map((keys) => JSON.stringify(keys)));
+  const beyond = answer.withheld_beyond ?? [];
+  const explained = new Set([...small, ...beyond, ...(answer.withheld_unasked ?? [])].map((keys) => JSON.stringify(keys)));
   const thin = withheld.filter((keys) => !explained.has(JSON.stringify(keys)));
   return (
     <>
@@ -138,6 +139,7 @@ function Cells(answer: Shown) {
       {rows.length === 0 && <p class="notice">{t("The answer has no rows.")}</p>}
       {thin.length > 0 && <Withheld cells={thin} meanings={meanings} why={source?.counts_only_new ? "old" : "few"} />}
       {small.length > 0 && <Withheld cells={small} meanings={meanings} why="small" />}
+      {beyond.length > 0 && <Withheld cells={beyond} meanings={meanings} why="beyond" />}
       {answer.withheld_unranked && <Withheld cells={answer.withheld_unranked} meanings={meanings} why="unranked" />}
       {answer.withheld_partly_small && <p class="faint">{t("Trips in small cities made no driver count here.")}</p>}
       {answer.audited && thin.length + answer.withheld_values.length > 0 && (
@@ -185,7 +187,7 @@ function Bars({ answer, numbers, texts }: { answer: Shown; numbers: number[]; te
   );
 }
 
-type Why = "few" | "old" | "small" | "unranked";
+type Why = "few" | "old" | "small" | "beyond" | "unranked";
 
 function Withheld({ cells, meanings, why }: { cells: Value[][]; meanings?: Meanings; why: Why }) {
   const keys = cells.map((keys) => keys.map((key) => label(String(key ?? "NULL"), meanings)).join("/"));
@@ -194,6 +196,7 @@ function Withheld({ cells, meanings, why }: { cells: Value[][]; meanings?: Meani
     few: t("Withheld, because too few drivers have such trips: {0}.", names),
     old: t("Withheld, because too few new drivers have such trips: {0}.", names),
     small: t("Withheld, because a small city is shown only in weekly editions: {0}.", names),
+    beyond: t("Withheld, because the pay is too high to be found without reading the whole archive: {0}.", names),
     unranked: t("These rows may belong in the answer, but what ranks them is withheld: {0}.", names),
   };
   const all = <p class="faint">{sentences[why]}</p>;

@@ -84,6 +84,12 @@ impl Caveats {
             "" => "The answer is withheld: a small city is shown only in weekly editions.".into(),
             _ => format!("Withheld, since a small city is shown only in weekly editions: {names}."),
         }));
+        notes.extend(listed(&Vec::from_iter(&table.withheld_beyond)).map(|names| {
+            let names = if names.is_empty() { "the whole answer" } else { &names };
+            format!(
+                "Withheld, since a quantile is too high for the summary, and the archive too large to scan: {names}."
+            )
+        }));
         let unranked = listed(&Vec::from_iter(&table.withheld_unranked));
         notes
             .extend(unranked.map(|names| {

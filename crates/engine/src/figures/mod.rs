@@ -71,7 +71,7 @@ impl Job {
 
     /// The same job on the figures of some rate, if it ranks that and needs nothing else of the drivers' sums.
     pub(crate) fn find_figures(&self) -> Option<(Rate, Self)> {
-        let Query { table, reading, terms, guess } = &**self.query.as_ref()?;
+        let Query { table, reading, terms, guess, ceiling } = &**self.query.as_ref()?;
         let ranked =
             table.measures.iter().filter_map(|it| if let Measure::Quantile(it) = it { Some(&it.of) } else { None });
         let (of, schema) = (ranked.clone().next()?, self.format.schema());
@@ -89,7 +89,16 @@ impl Job {
         let reading = reading.on_figures(circuit(), table, terms.rows);
         let circuit = &reading.preparation.circuit;
         (circuit.packs.is_empty() && !circuit.is_too_wide).then_some(())?;
-        Some((rate, self.with_query(Query { table: table.clone(), reading, terms: *terms, guess: guess.clone() })))
+        Some((
+            rate,
+            self.with_query(Query {
+                table: table.clone(),
+                reading,
+                terms: *terms,
+                guess: guess.clone(),
+                ceiling: *ceiling,
+            }),
+        ))
     }
 }
 

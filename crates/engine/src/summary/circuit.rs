@@ -5,6 +5,8 @@
 //! city one for each count.
 //!
 //! A moment has four too: the platform, the service and two numbers. Each pair is multiplied on every row, and the two are summed.
+//!
+//! A driver's point is public, so its power sums take no product for a row.
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,9 +14,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use ledgerline_committee::gadget::{Masks, split};
 use ledgerline_committee::{Context, Halt};
 use ledgerline_query::{Attribute, Digit, Form, Format, LIMB_BITS, PRESENT, PageKind, SummaryPage};
-use ledgerline_sharing::{Fp, Product, Runs, Shares, vector};
+use ledgerline_sharing::{Field, Fp, Product, Runs, Shares, vector};
 
+use super::STANDING_SEED;
 use crate::cost::HELD_FOR_AN_OUTPUT;
+use crate::evaluate::{points, powers_from};
 use crate::{ChunkLimit, Run};
 
 /// What one attempt may hold for its rows, and for its runs, in elements. With the page itself that is under 96 MB.
@@ -26,11 +30,14 @@ pub struct SummaryCircuit {
     page: SummaryPage,
     /// Those that it multiplies. For moments, 1 and the numbers come as one more.
     digits: Vec<Digit>,
+    /// How many of the headers' columns it reads.
+    cities: usize,
 }
 
 /// One member's shares of what that reads of some runs.
 pub struct SummaryRows {
     lengths: Vec<usize>,
+    points: Vec<Fp>,
     /// A column for each value of each digit.
     digits: Vec<Vec<Shares>>,
     /// For each place, whether each run is in it.
@@ -42,21 +49,18 @@ impl SummaryCircuit {
     pub fn new(format: &Format, page: SummaryPage) -> Self {
         let index = |attribute| format.column(attribute).index.as_ref().expect("it has pages only by what is indexed");
         let pay = index(Attribute::HourlyPay);
+        let keys = || SummaryPage::KEYS.map(|key| index(key).lead.clone());
         let digits = match page.kind {
             PageKind::Leading => vec![pay.lead.clone()],
             PageKind::Cents(bucket) => [&[vec![pay.lead[bucket].clone()]], &pay.tiers[0].1[..]].concat(),
             PageKind::Moments => {
                 let numbers = SummaryPage::NUMBERS.map(|number| format.column(number).value.clone());
-                let [platforms, services] = SummaryPage::KEYS.map(|key| index(key).lead.clone());
+                let [platforms, services] = keys();
                 vec![platforms, services, [&[Form::element(PRESENT)], &numbers[..]].concat()]
             }
+            PageKind::Drivers => [&keys()[..], &[vec![Form::element(PRESENT)]]].concat(),
         };
-        Self { page, digits }
-    }
-
-    /// How many of the headers' columns it reads.
-    fn cities(&self) -> usize {
-        if self.page.kind == PageKind::Moments { 0 } else { self.page.rows }
+        Self { page, digits, cities: if page.kind == PageKind::Moments { 0 } else { format.schema().places() } }
     }
 
     /// The elements that an attempt holds for each row, and for each run.
@@ -65,9 +69,11 @@ impl SummaryCircuit {
             PageKind::Leading => [0, self.page.width],
             PageKind::Cents(_) => [self.digits[1].len(), self.page.width],
             PageKind::Moments => [self.page.rows + SummaryPage::MOMENTS, 1],
+            // A product with weights holds its sums for each run.
+            PageKind::Drivers => [0, self.page.width + self.page.rows - self.cities],
         };
         let for_a_row = self.digits.iter().map(Vec::len).sum::<usize>() + gates * HELD_FOR_AN_OUTPUT;
-        [for_a_row, self.cities() + by_run * HELD_FOR_AN_OUTPUT]
+        [for_a_row, self.cities + by_run * HELD_FOR_AN_OUTPUT]
     }
 
     /// How much one attempt may take.
@@ -96,7 +102,7 @@ impl SummaryCircuit {
 
     /// The stored columns that it reads of the trips, and of the headers.
     pub fn reads(&self) -> [BTreeSet<usize>; 2] {
-        [self.digits.iter().flatten().flat_map(Form::terms).map(|term| term.0).collect(), (0..self.cities()).collect()]
+        [self.digits.iter().flatten().flat_map(Form::terms).map(|term| term.0).collect(), (0..self.cities).collect()]
     }
 
     /// Loads what it reads: `column` gives a stored column of the runs' trips, and `city` one of their headers.
@@ -107,8 +113,9 @@ impl SummaryCircuit {
         city: impl FnMut(usize) -> Result<Shares, E>,
     ) -> Result<SummaryRows, E> {
         let lengths = Vec::from_iter(runs.iter().map(|run| run.rows));
+        let points = if self.page.kind == PageKind::Drivers { points(*STANDING_SEED, runs) } else { Vec::new() };
         if lengths.iter().all(|&rows| rows == 0) {
-            return Ok(SummaryRows { lengths, digits: Vec::new(), cities: Vec::new() });
+            return Ok(SummaryRows { lengths, points, digits: Vec::new(), cities: Vec::new() });
         }
         let mut digits = Vec::new();
         for digit in &self.digits {
@@ -125,15 +132,18 @@ impl SummaryCircuit {
             };
             digits.push(digit.iter().map(value).collect());
         }
-        Ok(SummaryRows { lengths, digits, cities: (0..self.cities()).map(city).collect::<Result<_, E>>()? })
+        Ok(SummaryRows { lengths, points, digits, cities: (0..self.cities).map(city).collect::<Result<_, E>>()? })
     }
 
     /// The page of those rows alone, one column after another.
     pub async fn run(&self, cx: &mut Context, rows: &SummaryRows) -> Result<Shares, Halt> {
-        let SummaryRows { lengths, digits, cities } = rows;
+        let SummaryRows { lengths, digits, cities, .. } = rows;
         let by_run = match &digits[..] {
             [platforms, services, factors] if self.page.kind == PageKind::Moments => {
                 return moments(cx, [platforms, services], factors).await;
+            }
+            [platforms, services, present] if self.page.kind == PageKind::Drivers => {
+                return power_sums(cx, rows, [platforms, services], &present[0]).await;
             }
             [leading] => Shares::concat(leading.iter().map(|value| vector::sum_runs(value, lengths))),
             [bucket, middle, last] => {
@@ -157,6 +167,24 @@ async fn moments(cx: &mut Context, [platforms, services]: [&[Shares]; 2], factor
     cx.prove().await?;
     let masks = &mut Masks::from_stock(cx, None);
     Ok(Shares::concat(split(cx, &sums, LIMB_BITS, masks).await?))
+}
+
+async fn power_sums(
+    cx: &mut Context,
+    SummaryRows { lengths, points, cities, .. }: &SummaryRows,
+    [platforms, services]: [&[Shares]; 2],
+    present: &Shares,
+) -> Result<Shares, Halt> {
+    let powers = powers_from(vec![Fp::ONE; points.len()], points, SummaryPage::POWERS);
+    let trips = Shares::from(vector::sum_runs(present, lengths));
+    let by_run = Vec::from_iter(powers.iter().map(|power| trips.times(power)));
+    let by_city = Product::new(columns(&by_run), columns(cities), Runs::Whole);
+    let by_cell = Product::new(columns(platforms), columns(services), Runs::Weighted(lengths, &powers));
+    let made = cx.multiply(&[by_city, by_cell]).await?;
+    let column = |(power, of_cities): (usize, &[Fp])| {
+        Shares::from_iter(of_cities.iter().chain(made[1].iter().skip(power).step_by(SummaryPage::POWERS)).copied())
+    };
+    Ok(Shares::concat(made[0].chunks(cities.len()).enumerate().map(column)))
 }
 
 fn columns(all: &[Shares]) -> Vec<&[Fp]> {

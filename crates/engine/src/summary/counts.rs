@@ -87,7 +87,7 @@ fn weights(counting: Counting, radix: usize) -> Arc<Vec<Vec<(usize, Fp)>>> {
 }
 
 /// Each cell's cities, if a table tells trips apart by nothing else.
-fn cities_of_cells(table: &Table, schema: &Schema) -> Option<Vec<Vec<usize>>> {
+pub(super) fn cities_of_cells(table: &Table, schema: &Schema) -> Option<Vec<Vec<usize>>> {
     // A key that has one value tells nothing apart. The only city is such a one.
     let is_constant = |key: &Key| matches!(&key.levels[..], [only] if only.rows == Filter::EVERYTHING);
     let keys = Vec::from_iter(table.grouping.keys().iter().filter(|key| !is_constant(key)));

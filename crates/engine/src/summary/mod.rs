@@ -1,10 +1,11 @@
 //! Summaries: [working one out](circuit), and a round's sums from one in place of the rows that it counts.
 //!
-//! Each such sum is a public linear function of the summary, so a member works out its share alone. The tests for enough drivers
-//! depend on the job's own seed, and are in no summary. They take a pass of their own over the new rows.
+//! Each such sum is a public linear function of the summary, so a member works out its share alone. So are the tests for enough
+//! [drivers], if no row is old. Otherwise they take a pass of their own over the new rows.
 
 mod circuit;
 mod counts;
+mod drivers;
 mod moments;
 
 use std::collections::BTreeMap;
@@ -16,6 +17,7 @@ use ledgerline_query::SummaryPage;
 use ledgerline_sharing::{Fp, Shares};
 
 pub use self::circuit::{SummaryCircuit, SummaryRows};
+pub use self::drivers::STANDING_SEED;
 use crate::round::Home;
 use crate::tally::Tally;
 use crate::wire::{Source, Wire};
@@ -49,18 +51,22 @@ impl Lookup {
     /// `None` unless the summary and the tests give every one of the round's sums.
     pub(crate) fn new(round: &Round) -> Option<Self> {
         let pages = Some(round.job.format.schema().summary_pages()).filter(|_| !round.job.plan().sums_by_driver())?;
-        let reads = match &round.home {
+        let mut reads = match &round.home {
             Home::Table(table) if !table.searches.is_empty() => {
                 counts::reads(table, round.job.format.schema(), &pages)?
             }
             _ => moments::reads(&round.pass, &pages)?,
         };
         let tallies = round.pass.tallies.list.iter().zip(&round.pass.tallies.places);
-        let tested = Vec::from_iter(tallies.filter(|it| it.0.is_a_test()).flat_map(|it| it.1.clone()));
+        let mut tested = Vec::from_iter(tallies.filter(|it| it.0.is_a_test()).flat_map(|it| it.1.clone()));
 
         let mut is_given = vec![false; round.sums()];
         reads.values().flatten().flat_map(|read| &read.places).chain(&tested).for_each(|&it| is_given[it] = true);
         (!reads.is_empty() && !is_given.contains(&false)).then_some(())?;
+        if let Some((page, own)) = drivers::reads(round, &pages, &tested) {
+            reads.insert(page, own);
+            tested.clear();
+        }
         let tests = (!tested.is_empty()).then(|| (round.only_tests(tested.len()).into(), tested));
         Some(Self { pages, reads, tests, len: round.sums() })
     }
@@ -70,7 +76,7 @@ impl Lookup {
         self.reads.keys().copied()
     }
 
-    /// What the summary's rows would add to the total if all were old. It takes each of [those](Self::pages) in turn.
+    /// What the summary's rows add to the total, but for [those tests](Self::tests). It takes each of [those](Self::pages) in turn.
     pub fn sums<E>(&self, pages: impl Iterator<Item = Result<Shares, E>>) -> Result<Shares, E> {
         let mut sums = Shares::zeros(self.len);
         for ((&number, reads), page) in self.reads.iter().zip(pages) {
@@ -87,7 +93,7 @@ impl Lookup {
         Ok(sums)
     }
 
-    /// The pass that those of the summary's rows take which are new. For a quantile it reads little more than their logbooks' cities.
+    /// The pass that those of the summary's rows take which are new, unless it has their tests too. For a quantile it reads little more than their logbooks' cities.
     pub fn tests(&self) -> Option<&Arc<Round>> {
         self.tests.as_ref().map(|tests| &tests.0)
     }

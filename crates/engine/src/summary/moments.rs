@@ -10,10 +10,11 @@ use std::collections::BTreeMap;
 use ledgerline_query::{Form, Format, LIMB_BITS, PRESENT, PageKind, SummaryPage, in_triangle};
 use ledgerline_sharing::{Field, Fp};
 
+use super::drivers::Part;
 use super::{Read, Reads};
 use crate::circuit::Circuit;
 use crate::pass::Pass;
-use crate::tally::Tally;
+use crate::tally::{Axis, Tally};
 use crate::wire::{Source, Wire};
 
 const MOMENTS: usize = SummaryPage::MOMENTS;
@@ -162,6 +163,7 @@ impl Sums {
                     let [cross, by_level] = shape.regroup(products);
                     [&cross[..], &levels.expand(by_level)].concat()
                 };
+                shape.can_do_without_stripes().then_some(())?;
                 self.add_whole(first, mapped(&all, regroup));
                 for (place, sum) in shape.striped_places().zip(mapped(&all, |it| shape.sums_to_stripe(it))) {
                     let weight = sum.0.iter().fold(0, |all: u64, it| all.saturating_add(it.centred().unsigned_abs()));
@@ -196,4 +198,21 @@ pub(super) fn reads(pass: &Pass, pages: &[SummaryPage]) -> Option<Reads> {
     };
     let rows = Sources::of_rows(&tallies.circuit.subject.format).into_iter().enumerate();
     Some([(page, rows.map(read).collect::<Option<_>>()?)].into())
+}
+
+/// What the drivers of each platform and service add to a pass's tests, if those tell trips apart by nothing else. Their rows of the
+/// page begin at `first_row`.
+pub(super) fn drivers(pass: &Pass, first_row: usize) -> Option<Vec<Part>> {
+    let (tallies, mut parts) = (&pass.tallies, Vec::new());
+    for (row, stored) in (first_row..).zip(Sources::of_rows(&tallies.circuit.subject.format)) {
+        let sources = stored.in_pass(pass);
+        for (tally, places) in tallies.list.iter().zip(&tallies.places) {
+            let Tally::Drivers { axis: Axis::Wires(entries), weight } = tally else { continue };
+            let weights = products(&[sources.wire(weight)?], &sources.wires(entries)?)?;
+            for (weight, first) in weights.into_iter().zip(places.clone().step_by(tallies.powers)) {
+                parts.push((weight.degree() == 0).then(|| (vec![row], weight.0[0], first))?);
+            }
+        }
+    }
+    Some(parts)
 }

@@ -4,10 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_committee::PublicKey;
-use ledgerline_engine::{ChunkLimit, Round};
+use ledgerline_engine::{ChunkLimit, Lookup, Round};
 use ledgerline_ledger::archive::Reading;
 use ledgerline_ledger::{Entry, Exclusions, Hindrance, Position, Ranges, Signed, Snapshot, Summary};
-use ledgerline_seat::archived::{Sought, Unread};
+use ledgerline_seat::archived::{Chosen, Sought, Unread};
 use ledgerline_seat::cuts::{Cut, Term, cut_with_archive};
 use ledgerline_seat::{Seat, Selection};
 use tokio::time::{Instant, sleep, timeout};
@@ -46,7 +46,7 @@ impl Post {
     ) -> Option<Retired> {
         let (current, own) = (self.work.node.replica().current(), round.clone());
         let scan = self.scan(&current)?;
-        let beside = summary.as_ref().and_then(|summary| self.beside(&current, summary));
+        let beside = summary.as_ref().and_then(|summary| self.beside(&current, summary, round));
         if summary.is_none() && scan.rows > FOR_A_SUMMARY.1 && self.work.reads_all() && round.lookup().is_some() {
             sleep(FOR_A_SUMMARY.0.saturating_sub(self.work.began.elapsed())).await;
         }
@@ -91,13 +91,18 @@ impl Post {
     }
 
     /// What a round needs beside a summary.
-    fn beside(&self, Snapshot { state, .. }: &Snapshot, summary: &Summary) -> Option<Expected> {
+    fn beside(&self, Snapshot { state, .. }: &Snapshot, summary: &Summary, round: &Round) -> Option<Expected> {
         let (partition, version) = (state.partition(self.partition).ok()?, self.work.version);
         let boundary = partition.boundary_for(self.work.began_ms);
         let retired = Ranges::from(0..boundary.batches()).without(&partition.lost);
         let counts = [(&summary.batches, summary.exclusions), (&retired, version.position)];
-        let mut sought = Sought::differing(state.exclusions(), partition.range, counts, boundary.batches());
+        let mut sought = Sought::differing(state.exclusions(), partition.range, counts, boundary);
         sought.positions = Ranges::from(0..boundary.position.0 + 1).without(&(0..version.position.0 + 1).into());
+        // New rows are seldom retired. The tests for enough drivers do without those of a large archive, which errs on the safe side.
+        if round.lookup()?.tests().is_some() && boundary.extent.rows <= Reading::MOST_ROWS {
+            let old = Ranges::from(0..self.work.old_until.map_or(0, |until| until.0 + 1));
+            sought.positions.add(&Ranges::from(0..boundary.position.0 + 1).without(&old));
+        }
         Some(Expected { sought, rows: partition.archived_beside(boundary, version, summary) })
     }
 
@@ -163,25 +168,29 @@ impl Retired {
         cut_with_archive(window, &chosen, is_old, [limit, self.narrow])
     }
 
-    /// Adds those in which a version and a summary differ to a cut around that.
+    /// Adds those in which a version and a summary differ to a cut around that, and the new ones that its tests need.
     pub fn cut_beside(
         &self,
         (packs, cuts): ((&Seat, &Ranges), &mut Vec<Cut>),
-        (summary, exclusions): (&Summary, &Exclusions),
+        ((summary, lookup), exclusions): (&(Summary, Arc<Lookup>), &Exclusions),
         counts: impl Fn(Position, &PublicKey) -> bool,
         is_old: impl Fn(Position, &PublicKey) -> bool,
     ) {
         let added = cuts.iter().filter(|cut| matches!(cut.term, Term::Added));
         let earlier = added.flat_map(|cut| &cut.runs).map(|run| run.rows).sum();
-        let only = |side: [bool; 2], is_old: &dyn Fn(Position, &PublicKey) -> bool| {
-            let chosen = self.restoration.archived.choose(|batch, saved, driver| {
-                let is_counted =
-                    summary.batches.contains(batch) && !exclusions.excludes(summary.exclusions, driver, saved);
-                [is_counted, counts(saved, driver)] == side
-            });
+        let (archived, has_tests) = (&self.restoration.archived, lookup.tests().is_some());
+        let sides = |batch, saved, driver: &PublicKey| {
+            [summary.counts(exclusions, batch, saved, driver), counts(saved, driver)]
+        };
+        let cut = |chosen: Chosen, is_old: &dyn Fn(Position, &PublicKey) -> bool| {
             cut_with_archive((packs, &Selection::default()), &chosen, is_old, [self.narrow; 2]).into_iter()
         };
-        cuts.extend(only([false, true], &is_old).map(|cut| cut.after(earlier)));
-        cuts.extend(only([true, false], &|_, _| true).map(|cut| cut.being(Term::Subtracted)));
+        let only = |side: [bool; 2]| archived.choose(|batch, saved, driver| sides(batch, saved, driver) == side);
+        cuts.extend(cut(only([false, true]), &is_old).map(|cut| cut.after(earlier)));
+        cuts.extend(cut(only([true, false]), &|_, _| has_tests).map(|cut| cut.being(Term::Subtracted)));
+        let tested = archived.choose(|batch, saved, driver| {
+            has_tests && sides(batch, saved, driver) == [true; 2] && !is_old(saved, driver)
+        });
+        cuts.extend(cut(tested, &|_, _| false).map(|cut| cut.being(Term::Tested(lookup.clone()))));
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use dashu_ratio::RBig;
-use ledgerline_engine::MAX_ROWS;
+use ledgerline_engine::MAX_SCANNED;
 use ledgerline_lab::rehearsal::Rehearsal;
 use ledgerline_query::{Answer, Fit, Question, Refusal, StandardErrors, Trip, Value};
 
@@ -62,7 +62,7 @@ fn driver_effects_are_exact_for_the_rounded_means_however_drivers_are_cut_and_ho
     let trips = Dice::new(20).trips(12, 150);
     let expected = slope(&trips, |row| row.0.to_string(), [24, 21]);
     let mut pool = pool(&oracle::schema(), &trips, 10);
-    for (chunk_rows, copies) in [(usize::MAX, 1), (7, 1), (usize::MAX, MAX_ROWS / 4096)] {
+    for (chunk_rows, copies) in [(usize::MAX, 1), (7, 1), (usize::MAX, MAX_SCANNED / 4096)] {
         (pool.chunk_rows, pool.copies) = (chunk_rows, copies);
         assert_eq!(
             first_coefficient(&fit(&pool, "tip_cents ~ distance_m | driver_id", StandardErrors::Classical)),

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use chrono::Datelike;
-use ledgerline_engine::MAX_ROWS;
+use ledgerline_engine::MAX_SCANNED;
 use ledgerline_query::{Answer, MAX_DRIVER_ROWS, Question, Refusal, StandardErrors, Trip};
 use serde_json::json;
 
@@ -79,7 +79,7 @@ fn a_sum_beyond_the_field_is_exact_and_arithmetic_on_it_is_refused() {
     let mut trips = Dice::new(14).trips(3, 60);
     trips.push((0, Trip { duration_s: 1, distance_m: 1_000_001, ..paying(131_071, "oslo") }));
     let mut pool = pool(&oracle::schema(), &trips, 1);
-    pool.copies = MAX_ROWS / pool.rows() as u64;
+    pool.copies = MAX_SCANNED / pool.rows() as u64;
     let sum: i128 = trips.iter().map(|(_, trip)| -i128::from(trip.hourly_pay()) * i128::from(trip.distance_m)).sum();
     let sum = sum * i128::from(pool.copies);
     assert!(sum < -(1 << 64));

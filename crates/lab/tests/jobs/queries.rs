@@ -1,6 +1,6 @@
 use std::collections::BTreeSet;
 
-use ledgerline_engine::{MAX_ROWS, Progress};
+use ledgerline_engine::{MAX_SCANNED, Progress};
 use ledgerline_lab::rehearsal::{Outcome, Rehearsal};
 use ledgerline_query::{Answer, Attribute, Layout, Question, Refusal, Rows, Schema, Storage, Tier, Trip};
 use serde_json::json;
@@ -101,7 +101,7 @@ fn empty_selections_and_empty_versions_are_withheld() {
 fn four_billion_rows_wrap_nothing() {
     let trips = Dice::new(2).trips(3, 400);
     let mut pool = pool(&oracle::schema(), &trips, 3);
-    pool.copies = MAX_ROWS / pool.rows() as u64;
+    pool.copies = MAX_SCANNED / pool.rows() as u64;
     let aggregates =
         [Aggregate::Sum, Aggregate::Thousandths(500), Aggregate::Thousandths(990)].map(|a| (a, NUMBERS[0]));
     assert_eq!(

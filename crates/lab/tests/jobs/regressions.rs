@@ -1,7 +1,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use dashu_ratio::RBig;
-use ledgerline_engine::MAX_ROWS;
+use ledgerline_engine::MAX_SCANNED;
 use ledgerline_lab::rehearsal::Rehearsal;
 use ledgerline_query::{Answer, Question, Refusal, StandardErrors, Trip};
 
@@ -111,7 +111,7 @@ fn sums_of_products_are_exact_past_two_to_the_64() {
     pool.chunk_rows = 700;
     let model = Model { numbers: NUMBERS.into(), factors: vec![KEYS[1]], condition: everything() };
     // With more rows, first the home must carry more sums, and then it must split some, in up to 2,048 stripes.
-    for rows in [pool.rows() as u64, 1 << 24, MAX_ROWS] {
+    for rows in [pool.rows() as u64, 1 << 24, MAX_SCANNED] {
         pool.copies = rows / pool.rows() as u64;
         assert!(check(&pool, &trips, &model));
     }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use chrono::{Datelike, Days};
 use dashu_ratio::RBig;
-use ledgerline_engine::MAX_ROWS;
+use ledgerline_engine::MAX_SCANNED;
 use ledgerline_query::{Question, Trip, Value};
 use serde_json::json;
 
@@ -30,7 +30,7 @@ fn variances_and_correlations_are_exact_at_the_top_of_the_range_over_any_number_
 
     let sql = "SELECT var_pop(hourly_pay), covar_pop(hourly_pay, tip_cents - distance_m), corr(hourly_pay, tip_cents - distance_m) FROM trips";
     let mut pool = pool(&oracle::schema(), &trips, 1);
-    for copies in [1, MAX_ROWS / pool.rows() as u64] {
+    for copies in [1, MAX_SCANNED / pool.rows() as u64] {
         pool.copies = copies;
         let row = rows(&pool, sql).rows.remove(0);
         assert_eq!([0, 1].map(|at| row[at].to_string().parse::<RBig>().unwrap()), [variance.clone(), both.clone()]);

@@ -1,6 +1,6 @@
 //! Rounds that read a summary. Their totals must be a scan's, element for element, which the other modules hold against oracles.
 
-use ledgerline_engine::{Job, MAX_ROWS, Terms};
+use ledgerline_engine::{Job, MAX_ROWS, MAX_SCANNED, Progress, STANDING_SEED, Terms};
 use ledgerline_lab::rehearsal::Rehearsal;
 use ledgerline_query::{Format, Layout, Plan, Question, StandardErrors};
 use ledgerline_sharing::{Digest, Shares};
@@ -140,12 +140,71 @@ fn a_regression_is_exact_with_trips_subtracted_even_where_a_scan_takes_stripes()
     let coefficients = |answer| serde_json::json!(answer)["coef"].take();
     let wanted = coefficients(kept.run(&kept.job(&question).unwrap()).answer.unwrap());
     assert!(!wanted.is_null());
-    for rows in [kept.rows() as u64, 1 << 26, MAX_ROWS] {
+    // The last is over ten years of full intake.
+    for rows in [kept.rows() as u64, 1 << 26, MAX_SCANNED, 1 << 36] {
         kept.copies = rows / kept.rows() as u64;
         let job = kept.job(&question).unwrap();
         let outputs = kept.outputs_without(&job, &pages, &gone).unwrap();
         assert_eq!(coefficients(job.plan().finish(&outputs).unwrap()), wanted, "{rows} rows");
     }
+    kept.copies = MAX_ROWS / kept.rows() as u64;
+    let job = kept.job(&question).unwrap();
+    assert!(kept.outputs_without(&job, &pages, &gone).is_none(), "a place of the distance's square could wrap");
+    assert!(job.can_scan(32, MAX_SCANNED / 32).is_ok() && job.can_scan(33, MAX_SCANNED / 32).is_err());
+}
+
+#[test]
+fn quantiles_are_the_same_over_the_most_rows_that_a_version_may_have() {
+    let (mut pool, _) = pool(Layout::standard);
+    for sql in [BY_CITY, "SELECT city, quantile_disc(hourly_pay, 0.000001), median(hourly_pay) FROM trips GROUP BY 1"] {
+        let answers = [1 << 20, MAX_ROWS / pool.rows() as u64].map(|copies| {
+            pool.copies = copies;
+            serde_json::json!(pool.run(&pool.job(&Question::Sql(sql.into())).unwrap()).answer.unwrap())["rows"].take()
+        });
+        assert!(answers[0] == answers[1] && answers[0][0][1].is_number(), "{sql}: {answers:?}");
+    }
+}
+
+#[test]
+fn where_no_row_is_old_the_tests_for_enough_drivers_read_the_summary_alone() {
+    let mut pool = crate::pool(&oracle::schema(), &Dice::new(5).trips(12, 200), 3);
+    pool.pad("padder", 4);
+    let pages = pool.summarise();
+    let (pool, sql) = ((pool, pages), |sql: &str| Question::Sql(sql.into()));
+    let some_cities = format!("SELECT median(hourly_pay) FROM trips WHERE city IN ('{}', '{}')", CITIES[0], CITIES[2]);
+    for question in [
+        sql(BY_CITY),
+        sql(&some_cities),
+        sql("SELECT median(hourly_pay), count(*) FROM trips"),
+        sql("SELECT platform, service, count(*), avg(surge_pct) FROM trips GROUP BY 1, 2"),
+        sql("SELECT sum(duration_s) FROM trips WHERE platform <> 'uber'"),
+        fit("base_pay_cents ~ distance_m + factor(platform)", None),
+        fit(TEN_TERMS, Some("platform = 'lyft'")),
+    ] {
+        for (min_drivers, seed, reads_rows) in
+            [(10, *STANDING_SEED, false), (21, *STANDING_SEED, true), (10, Digest::default(), true)]
+        {
+            let (plan, terms) =
+                (pool.0.job(&question).unwrap().plan().clone(), Terms { min_drivers, rows: 1000, seed });
+            let job = Job::new(Format::new(&oracle::schema()).into(), plan, terms).unwrap();
+            let first = job.round(&Progress::default()).unwrap();
+            assert_eq!(first.lookup().unwrap().tests().is_some(), reads_rows, "{question:?}");
+            assert!(rounds(&pool, &job)[0]);
+        }
+    }
+}
+
+#[test]
+fn in_a_pool_too_large_to_scan_a_quantile_beyond_the_summary_withholds_its_own_city_and_no_other() {
+    let pool = pool(Layout::standard);
+    let question = Question::Sql("SELECT city, quantile_disc(hourly_pay, 0.9) FROM trips GROUP BY city".into());
+    let whole = pool.0.job(&question).unwrap();
+    let within = whole.within_summary().unwrap();
+    assert_eq!(rounds(&pool, &within), [true; 3]);
+    let [mut wanted, found] = [whole, within].map(|job| serde_json::json!(pool.0.run(&job).answer.unwrap()));
+    wanted["rows"].as_array_mut().unwrap().retain(|row| row[0] != CITIES[3]);
+    assert_eq!(found["rows"].as_array().unwrap().len(), 3);
+    assert_eq!((&found["rows"], &found["withheld_beyond"]), (&wanted["rows"], &serde_json::json!([[CITIES[3]]])));
 }
 
 #[test]

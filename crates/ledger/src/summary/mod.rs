@@ -11,11 +11,12 @@ mod lasting;
 mod updating;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use ledgerline_query::Rate;
+use ledgerline_committee::PublicKey;
+use ledgerline_query::{PageKind, Rate, SummaryPage};
 
 pub(crate) use self::erasure::confine;
 pub use self::updating::SummaryDue;
-use crate::{Derived, Kind, Network, Partition, Position, Ranges, Roster, Seats};
+use crate::{Derived, Exclusions, Feature, Kind, Network, Partition, Position, Ranges, Roster, Seats};
 
 /// More than a summary has.
 const MOST_PAGES: u32 = 128;
@@ -52,6 +53,11 @@ impl Summary {
     /// It counts all the batches below this, but for those that are lost.
     pub fn end(&self) -> u64 {
         self.batches.as_slice().last().map_or(0, |last| last.end)
+    }
+
+    /// Whether it counts a driver's upload, given its batch and the position that saved it.
+    pub fn counts(&self, exclusions: &Exclusions, batch: u64, saved: Position, driver: &PublicKey) -> bool {
+        self.batches.contains(batch) && !exclusions.excludes(self.exclusions, driver, saved)
     }
 
     /// The numbers of the pages that have been made.
@@ -106,9 +112,16 @@ impl Summaries {
 }
 
 impl Network {
+    /// The pages that a generation has.
+    pub fn summary_pages(&self) -> Vec<SummaryPage> {
+        let mut pages = self.charter().schema.summary_pages();
+        pages.retain(|page| page.kind != PageKind::Drivers || self.rules.has(Feature::StandingSummaries));
+        pages
+    }
+
     /// Whether a partition of so many rows keeps a summary, though it archives none.
     pub fn summarises(&self, rows: u64) -> bool {
-        let counts = || self.charter().schema.summary_pages().iter().map(|page| page.elements() as u64).sum();
+        let counts = || self.summary_pages().iter().map(|page| page.elements() as u64).sum();
         rows >= FEWEST_ROW_GROUPS * self.parameters().row_group_rows()
             && (1..=rows.saturating_mul(MOST_COUNTS_A_ROW)).contains(&counts())
     }

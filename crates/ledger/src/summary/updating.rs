@@ -27,7 +27,7 @@ impl Partition {
         let signers = attested.verify(network, &self.committee, self.committee.quorum())?;
         self.sitting.hold_derived(at, now, &attested.statement.resharing(), signers)?;
         self.summaries.generations = summary.generation + 1;
-        if summary.pages < network.charter().schema.summary_pages().len() {
+        if summary.pages < network.summary_pages().len() {
             self.summaries.draft = Some((attested.statement.update.and_then(|update| update.from), summary));
         } else {
             self.adopt(summary);

@@ -94,7 +94,7 @@ impl Deriver {
         let table = TableDue::next(&self.seat, current, partition).map(|it| Due::Table(it.into()));
         let table = table.or_else(|| of_a_row_group().filter(is_to_archive));
         let page = || (own.tenure == partition.tenure).then(|| self.seat.next_page(&current.state, partition))?;
-        table.or_else(|| page().map(Due::Page)).or_else(of_a_row_group)
+        table.or_else(|| page().map(|page| Due::Page(page.into()))).or_else(of_a_row_group)
     }
 
     /// It never ends. A job ends the attempts that are under way, and the parts that are done wait in memory.
@@ -115,7 +115,7 @@ impl Deriver {
             sleep(FIRST_PATIENCE).await;
         }
         let mut courtesy = self.courtesy(&due);
-        let deriving = Arc::new(Deriving::new(seat, due, &self.tasks.scheduler).await);
+        let deriving = Arc::new(Deriving::new(seat, due, &self.tasks.scheduler, &self.fetched).await);
         let is_idle = |current: &Snapshot| current.state.jobs().under_way().next().is_none();
         loop {
             let began = Instant::now();

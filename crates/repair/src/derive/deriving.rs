@@ -11,6 +11,7 @@ use ledgerline_sharing::{Digest, Shares};
 use ledgerline_store::BatchId;
 
 use super::recipe::{Due, Recipe};
+use super::summarising::Fetched;
 use crate::archiving::Outline;
 use crate::{blocking, custody_of, lock};
 use ledgerline_seat::{Saved, Seat, Shape, Tenure};
@@ -38,8 +39,8 @@ struct Part {
 
 impl Deriving {
     /// The seat must have read the records of the sources.
-    pub(crate) async fn new(seat: Arc<Seat>, due: Due, scheduler: &Scheduler) -> Self {
-        let recipe = Recipe::prepare(seat.clone(), due.clone(), scheduler).await;
+    pub(crate) async fn new(seat: Arc<Seat>, due: Due, scheduler: &Scheduler, fetched: &Fetched) -> Self {
+        let recipe = Recipe::prepare(seat.clone(), due.clone(), scheduler, fetched).await;
         let unshared = match recipe.table() {
             Some(table) => Saved::table(due.batch().number(), table.keys()),
             None => seat.index().borrow().derived_from(due.batch(), due.sources()),
@@ -98,7 +99,7 @@ impl Deriving {
         let is_lost_pack = retired.sources(self.due.batch().number()).is_some();
         let batches = &if is_lost_pack { reads.clone() } else { retired.stored_for(reads) };
         let ids: Vec<_> = batches.iter().map(|it| index.borrow().get(it).map(Saved::id)).collect::<Option<_>>()?;
-        // The log lists no holders of a summary that may not be handed on, nor of retired batches themselves.
+        // The log lists no holders of retired batches themselves, and a derived batch may be held without its knowing.
         let unlisted = if is_lost_pack { batches.clone() } else { retired.stood_for(batches).without(&SAVED.into()) };
         let is_held = seat
             .sharings(&unlisted)

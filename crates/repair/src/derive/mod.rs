@@ -19,6 +19,7 @@ use ledgerline_tasks::Tasks;
 
 use self::backfill::Sealings;
 use self::confirming::Waits;
+use self::summarising::Fetched;
 use crate::archiving::Spreader;
 use crate::canvass::Canvass;
 use crate::read;
@@ -30,13 +31,15 @@ pub(crate) struct Deriver {
     canvass: Arc<Canvass>,
     sealings: Sealings,
     waits: Mutex<Waits>,
+    fetched: Fetched,
     spreader: Spreader,
 }
 
 impl Deriver {
     pub fn new(seat: Arc<Seat>, tasks: Arc<Tasks>, canvass: Arc<Canvass>) -> Arc<Self> {
         let spreader = Spreader::new(seat.clone(), tasks.scheduler.clone());
-        Arc::new(Self { seat, tasks, canvass, spreader, sealings: Sealings::default(), waits: Mutex::default() })
+        let (sealings, waits, fetched) = Default::default();
+        Arc::new(Self { seat, tasks, canvass, spreader, sealings, waits, fetched })
     }
 
     /// A member without its keys can take no part in an attempt.

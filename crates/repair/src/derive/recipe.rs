@@ -14,7 +14,7 @@ use ledgerline_store::BatchId;
 use super::figuring::Figuring;
 use super::packing::Packing;
 use super::read;
-use super::summarising::Summarising;
+use super::summarising::{Fetched, Summarising};
 use crate::archiving::{TableDue, Tabling};
 use crate::blocking;
 
@@ -25,7 +25,7 @@ pub(super) enum Due {
     OfRowGroup(Derived, Ranges),
     /// Running figures, with the same, and with the batches that may have their drivers' earlier logbooks.
     Figures(Rate, u32, [Ranges; 2]),
-    Page(NextPage),
+    Page(Box<NextPage>),
     Table(Box<TableDue>),
 }
 
@@ -44,7 +44,7 @@ impl Due {
         match self {
             Self::OfRowGroup(batch, _) => *batch,
             Self::Figures(rate, group, _) => Derived::figures(*rate, *group),
-            Self::Page(NextPage { to, .. }) => to.page(to.pages),
+            Self::Page(page) => page.to.page(page.to.pages),
             Self::Table(table) => table.batch(),
         }
     }
@@ -52,13 +52,14 @@ impl Due {
     pub(crate) fn sources(&self) -> &Ranges {
         match self {
             Self::OfRowGroup(_, sources) | Self::Figures(.., [sources, _]) => sources,
-            Self::Page(NextPage { to, .. }) => &to.batches,
+            Self::Page(page) => &page.to.batches,
             Self::Table(table) => &table.sources,
         }
     }
 
     pub(crate) fn update(&self) -> Option<Update> {
-        let Self::Page(NextPage { from, to, .. }) = self else { return None };
+        let Self::Page(page) = self else { return None };
+        let NextPage { from, to, .. } = &**page;
         Some(Update { from: from.as_ref().map(|from| from.generation), exclusions: to.exclusions })
     }
 }
@@ -99,22 +100,22 @@ impl Columns {
 
 impl Recipe {
     /// The seat must have read the records of the sources.
-    pub(crate) async fn prepare(seat: Arc<Seat>, due: Due, scheduler: &Scheduler) -> Self {
+    pub(crate) async fn prepare(seat: Arc<Seat>, due: Due, scheduler: &Scheduler, fetched: &Fetched) -> Self {
         match due {
             Due::Table(table) => Self::Table(Tabling::prepare(&seat, &table, scheduler).await),
+            Due::Page(page) => Self::Page(Summarising::prepare(seat, *page, fetched).await),
             due => blocking(move || Self::new(&seat, &due)).await,
         }
     }
 
     fn new(seat: &Seat, due: &Due) -> Self {
         match due {
-            Due::Table(_) => unreachable!("a table's recipe may have to wait for fellows"),
+            Due::Table(_) | Due::Page(_) => unreachable!("their recipes may have to wait for other nodes"),
             Due::OfRowGroup(Derived { kind: Kind::Pack, .. }, sources) => Self::Pack(Packing::new(seat, sources)),
             Due::Figures(rate, _, [sources, readable]) => {
                 Self::Figures(Figuring::new(seat, *rate, sources, readable).into())
             }
             Due::OfRowGroup(batch, sources) => Self::Columns(Columns::new(seat, *batch, sources.clone()).into()),
-            Due::Page(page) => Self::Page(Summarising::new(seat, page)),
         }
     }
 

@@ -1,15 +1,46 @@
 //! The parts of one page of a summary: the page as it was, and what some rows add to it or take from it.
 
-use ledgerline_committee::{Context, Halt};
+use std::sync::Arc;
+
+use ledgerline_committee::{Context, Halt, PublicKey};
 use ledgerline_engine::SummaryCircuit;
-use ledgerline_ledger::{Position, Ranges};
+use ledgerline_ledger::{Position, Ranges, Summary};
 use ledgerline_query::SummaryPage;
-use ledgerline_seat::cuts::{Cut, Source, Term, cut_with_packs, name_of_cuts};
+use ledgerline_seat::archived::{Archived, Sought};
+use ledgerline_seat::cuts::{Cut, Source, Term, cut_archived, cut_with_packs, name_of_cuts};
 use ledgerline_seat::{Difference, NextPage, Seat};
 use ledgerline_sharing::{Digest, Shares};
 use ledgerline_store::BatchId;
+use tokio::sync::Mutex;
+use tokio::time::sleep;
 
 use super::read;
+use crate::{READYING, blocking};
+
+/// The ciphertext that the last page needed, and the next one will.
+pub(super) type Fetched = Mutex<Option<(Sought, Arc<Archived>)>>;
+
+/// It waits for as long as an object is out of reach.
+async fn fetch(seat: &Arc<Seat>, sought: Sought, fetched: &Fetched) -> Option<Arc<Archived>> {
+    let mut fetched = fetched.lock().await;
+    fetched.take_if(|(last, _)| *last != sought);
+    while fetched.is_none() && !sought.is_empty() {
+        match seat.archived(&sought, usize::MAX).await {
+            Ok(archived) => *fetched = Some((sought.clone(), archived)),
+            Err(error) => {
+                tracing::warn!(tenure = ?seat.tenure, %error, "cannot yet fetch archived rows for the summary");
+                sleep(READYING).await;
+            }
+        }
+    }
+    fetched.as_ref().map(|(_, archived)| archived.clone())
+}
+
+/// What a page goes on from, which is nothing if that generation is from before there was such a page.
+fn source(NextPage { from, to, .. }: &NextPage) -> Summary {
+    let empty = || Summary { generation: 0, batches: Ranges::default(), exclusions: Position(0), pages: 0 };
+    from.clone().filter(|from| to.pages < from.pages).unwrap_or_else(empty)
+}
 
 pub(super) struct Summarising {
     pub(crate) page: SummaryPage,
@@ -19,23 +50,35 @@ pub(super) struct Summarising {
 }
 
 impl Summarising {
-    pub(crate) fn new(seat: &Seat, NextPage { from, to, packed }: &NextPage) -> Self {
-        let page = seat.format.schema().summary_pages()[to.pages];
-        let (circuit, current, none) =
-            (SummaryCircuit::new(&seat.format, page), seat.node.replica().current(), Ranges::default());
-        let before = from.as_ref().map_or((&none, Position(0)), |from| (&from.batches, from.exclusions));
-        let counted = [before, (&to.batches, to.exclusions)];
-        let Difference { added, subtracted, .. } =
-            seat.index().borrow().difference(current.state.exclusions(), counted, |_, _| false);
+    pub(crate) async fn prepare(seat: Arc<Seat>, next: NextPage, fetched: &Fetched) -> Self {
+        let (from, current) = (source(&next), seat.node.replica().current());
+        let counted = [&from, &next.to].map(|it| (&it.batches, it.exclusions));
+        let sought = Sought::differing(current.state.exclusions(), seat.range, counted, &next.boundary);
+        let archived = fetch(&seat, sought, fetched).await;
+        blocking(move || Self::new(&seat, &from, &next, archived)).await
+    }
 
-        let earlier = from.iter().map(|from| Ranges::from_iter([from.page(to.pages).number()]));
+    fn new(seat: &Seat, from: &Summary, next: &NextPage, archived: Option<Arc<Archived>>) -> Self {
+        let (NextPage { to, packed, boundary, .. }, current) = (next, seat.node.replica().current());
+        let (page, exclusions) = (seat.format.schema().summary_pages()[to.pages], current.state.exclusions());
+        let circuit = SummaryCircuit::new(&seat.format, page);
+        let [before, after] = [from, to].map(|it| it.batches.without(&(0..boundary.batches()).into()));
+        let counted = [(&before, from.exclusions), (&after, to.exclusions)];
+        let Difference { added, subtracted, .. } = seat.index().borrow().difference(exclusions, counted, |_, _| false);
+
+        let earlier = (from.pages > 0).then(|| Ranges::from_iter([from.page(to.pages).number()]));
         let mut cuts = Vec::from_iter(earlier.map(Cut::without_rows));
-        cuts.extend(cut_with_packs((seat, packed), &added, |_, _| true, circuit.limit()));
-        cuts.extend(
-            cut_with_packs((seat, packed), &subtracted, |_, _| true, circuit.limit())
-                .into_iter()
-                .map(|it| it.being(Term::Subtracted)),
-        );
+        for (indexed, counted_by, term) in
+            [(added, [false, true], Term::Added), (subtracted, [true, false], Term::Subtracted)]
+        {
+            let is_chosen = |batch, saved, driver: &PublicKey| {
+                [from, to].map(|it| it.counts(exclusions, batch, saved, driver)) == counted_by
+            };
+            let retired =
+                archived.iter().flat_map(|it| cut_archived(seat, &it.choose(is_chosen), |_, _| true, circuit.limit()));
+            let all = cut_with_packs((seat, packed), &indexed, |_, _| true, circuit.limit()).into_iter().chain(retired);
+            cuts.extend(all.map(|cut| cut.being(term.clone())));
+        }
         Self { page, circuit, cuts }
     }
 

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 
 use ledgerline_committee::PublicKey;
 use ledgerline_ledger::archive::{Catalogued, sample_hash};
-use ledgerline_ledger::{Exclusions, Position, Ranges, Span};
+use ledgerline_ledger::{Boundary, Exclusions, Position, Ranges, Span};
 
 use crate::summary::Counted;
 
@@ -28,11 +28,12 @@ impl Sought {
     }
 
     /// All that only one of two counts may have, in a partition with some range of drivers.
-    pub fn differing(exclusions: &Exclusions, range: Span, [one, other]: [Counted; 2], below: u64) -> Self {
-        let (mut batches, in_both) = (one.0.without(other.0), one.0.without(&one.0.without(other.0)).below(below));
+    pub fn differing(exclusions: &Exclusions, range: Span, [one, other]: [Counted; 2], boundary: &Boundary) -> Self {
+        let (mut batches, below) = (one.0.without(other.0), boundary.batches());
+        let has_common = !one.0.without(&batches).below(below).is_empty();
         batches.add(&other.0.without(one.0));
-        let excluded = exclusions.since(one.1.min(other.1), range).filter(|it| it.1 <= one.1.max(other.1));
-        let drivers = excluded.filter(|_| !in_both.is_empty()).map(|(driver, _)| driver).collect();
+        let drivers = has_common.then(|| exclusions.differing(range, boundary.position, [one.1, other.1]));
+        let drivers = drivers.unwrap_or_default();
         Self { below, drivers, hashes: 0..=u64::MAX, batches: batches.below(below), positions: Ranges::default() }
     }
 

@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use ledgerline_committee::PublicKey;
+use ledgerline_engine::{STANDING_SEED, points};
 use ledgerline_ledger::{Derived, Event, Filed, Kind, Partition, Position, Ranges, State, Summary};
 use ledgerline_query::{Attribute, Format, LIMB_BITS, PRESENT, PageKind, Service, SummaryPage};
 use ledgerline_sharing::polynomial::{Point, interpolate};
-use ledgerline_sharing::{Field, Fp};
+use ledgerline_sharing::{Digest, Field, Fp};
 use ledgerline_store::Store;
 
 use super::derived::sealed_rows;
@@ -18,6 +19,8 @@ use crate::world::system::now;
 /// A trip on the disks.
 struct Stored {
     city: usize,
+    /// Its driver's.
+    point: Fp,
     row: Vec<Fp>,
     /// Whether the summary is said to count it.
     is_counted: bool,
@@ -107,7 +110,9 @@ impl Run {
                 let is_counted = !is_left(batch)
                     && summary.is_some_and(|it| !state.exclusions().excludes(it.exclusions, &driver, saved));
                 let present = rows.by_ref().take(len).filter(|row| row[PRESENT] == Fp::ONE);
-                trips.extend(present.map(|row| Stored { city, row, is_counted }));
+                let run = ledgerline_engine::Run { rows: len, driver: Digest(driver.0), is_old: false, saved: saved.0 };
+                let point = points(*STANDING_SEED, &[run])[0];
+                trips.extend(present.map(|row| Stored { city, point, row, is_counted }));
             }
         }
 
@@ -121,12 +126,16 @@ impl Run {
             let (page, is_current) =
                 (format.schema().summary_pages()[page], summary.is_some_and(|it| it.generation == generation));
             let wanted = count(&format, page, trips.iter().filter(|trip| trip.is_counted || !is_current));
+            // Of the power sums only the first is a count.
+            let counts_apart = if page.kind == PageKind::Drivers { page.width } else { 1 };
             let is_right = match sealed_rows(&stores, number).map(|rows| spelt(page, &rows)) {
                 None if is_current => return Err(stuck(&format!("has no sealed sharing of {batch:?}"))),
                 None => true,
                 Some(found) if is_current => found.iter().map(|it| it.value()).eq(wanted),
                 // No other generation may count a trip that this committee was not given.
-                Some(found) => found.iter().zip(wanted).all(|(found, most)| found.value() <= most),
+                Some(found) => {
+                    found.iter().zip(wanted).step_by(counts_apart).all(|(found, most)| found.value() <= most)
+                }
             };
             is_right.then_some(()).ok_or(Violation::WrongDerivedBatch(batch))?;
         }
@@ -158,10 +167,17 @@ fn spelt(page: SummaryPage, rows: &[Vec<Fp>]) -> Vec<Fp> {
 fn count<'a>(format: &Format, page: SummaryPage, trips: impl Iterator<Item = &'a Stored>) -> Vec<u64> {
     let width = if page.kind == PageKind::Moments { SummaryPage::MOMENTS } else { page.width };
     let mut rows = vec![vec![0; width]; page.rows];
-    for Stored { city, row, .. } in trips {
+    for Stored { city, point, row, .. } in trips {
         let value = |attribute| format.column(attribute).value.apply(row).value();
         let pay = value(Attribute::HourlyPay) as usize;
+        let cell = value(Attribute::Platform) as usize * Service::ALL.len() + value(Attribute::Service) as usize;
         match page.kind {
+            PageKind::Drivers => {
+                for own in [*city, format.schema().places() + cell] {
+                    let powers = std::iter::successors(Some(Fp::ONE), |&power| Some(power * *point));
+                    rows[own].iter_mut().zip(powers).for_each(|(sum, power)| *sum = (Fp::new(*sum) + power).value());
+                }
+            }
             PageKind::Leading => {
                 let leading = format.column(Attribute::HourlyPay).index.iter().flat_map(|it| &it.lead);
                 rows[*city].iter_mut().zip(leading).for_each(|(count, digit)| *count += digit.apply(row).value());
@@ -170,8 +186,6 @@ fn count<'a>(format: &Format, page: SummaryPage, trips: impl Iterator<Item = &'a
             PageKind::Moments => {
                 let factors = [&[1], &SummaryPage::NUMBERS.map(value)[..]].concat();
                 let products = (0..).zip(&factors).flat_map(|(at, a)| factors[at..].iter().map(move |b| a * b));
-                let cell =
-                    value(Attribute::Platform) as usize * Service::ALL.len() + value(Attribute::Service) as usize;
                 rows[cell].iter_mut().zip(products).for_each(|(sum, product)| *sum += product);
             }
         }

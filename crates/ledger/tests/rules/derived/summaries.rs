@@ -6,7 +6,8 @@ use super::*;
 use crate::exclusions::{driver, switch_to_rules_3, under, under_rules_2, withdraw};
 use crate::resolutions::resolve;
 
-pub const PAGES: usize = 21;
+/// Under rules 4. Earlier ones have one fewer.
+pub const PAGES: usize = 22;
 
 impl Log {
     /// The page that is due, if it were of a generation with these batches and exclusions.
@@ -20,6 +21,7 @@ impl Log {
     }
 
     pub fn summarise(&mut self, pages: usize, batches: Range<u64>, exclusions: Position) {
+        let pages = pages.min(self.network.clone().under(self.state.rules()).summary_pages().len());
         (0..pages).for_each(|_| _ = self.apply(&self.page(batches.clone().into(), exclusions)).unwrap());
     }
 
