@@ -1,3 +1,4 @@
+mod lasting;
 mod model;
 mod packs;
 mod retirements;

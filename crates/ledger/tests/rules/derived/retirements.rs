@@ -26,7 +26,7 @@ impl Log {
         self.apply(&Entry::Retirement(self.attest(FIRST, seats, word))).inspect(|_| self.wait(1))
     }
 
-    fn retire(&mut self, end: u64) -> Result<Position, Rejection> {
+    pub fn retire(&mut self, end: u64) -> Result<Position, Rejection> {
         self.retire_on(self.word(end), ALL)
     }
 
@@ -37,11 +37,11 @@ impl Log {
     }
 
     /// Has the summary count the batches below some number.
-    fn count(&mut self, end: u64) {
+    pub fn count(&mut self, end: u64) {
         self.summarise(super::summaries::PAGES, 0..end, self.state.position());
     }
 
-    fn carry_all(&mut self, partition: PartitionId, batches: Ranges) {
+    pub fn carry_all(&mut self, partition: PartitionId, batches: Ranges) {
         let it = self.state.partition(partition).unwrap();
         let tenures = [it.tenure, it.incoming().unwrap().tenure];
         let entry = self.resharing_of(partition, tenures, batches, ALL);
@@ -49,20 +49,20 @@ impl Log {
     }
 
     /// Has the incoming committee get all that the sitting one stores, but for some batches.
-    fn carry_but(&mut self, left: &Ranges) {
+    pub fn carry_but(&mut self, left: &Ranges) {
         let it = self.first().clone();
         let mut stored = it.retired.stored_for(&Ranges::from(0..it.extent.batches).without(&it.lost));
         stored.add(&it.derived.held_by(|_| true));
         stored.without(left).iter().for_each(|batch| self.carry_all(FIRST, Ranges::from_iter([batch])));
     }
 
-    fn take(&mut self, stride: Stride) -> Result<Position, Rejection> {
+    pub fn take(&mut self, stride: Stride) -> Result<Position, Rejection> {
         self.wait(10 * PATIENCE_MS);
         let tenure = self.first().incoming().map_or(self.first().tenure, |it| it.tenure);
         self.apply(&self.handover_in(FIRST, tenure, stride, ALL))
     }
 
-    fn hand_on(&mut self) {
+    pub fn hand_on(&mut self) {
         let from = self.first().tenure;
         self.epoch(0..4);
         self.carry_but(&Ranges::default());
@@ -71,7 +71,7 @@ impl Log {
 }
 
 /// Five batches, of which the first four are in two objects that could be retired. The window is one batch.
-fn ripe() -> (Log, Table) {
+pub fn ripe() -> (Log, Table) {
     let mut log = archiving();
     let table = [2, 4].map(|end| log.archive_until(end))[1].clone();
     log.hand_on();
@@ -79,7 +79,7 @@ fn ripe() -> (Log, Table) {
     (log, table)
 }
 
-fn retired() -> (Log, Table) {
+pub fn retired() -> (Log, Table) {
     let (mut log, table) = ripe();
     log.retire(2).unwrap();
     (log, table)

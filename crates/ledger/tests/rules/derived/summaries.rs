@@ -12,12 +12,16 @@ pub const PAGES: usize = 22;
 impl Log {
     /// The page that is due, if it were of a generation with these batches and exclusions.
     fn page(&self, batches: Ranges, exclusions: Position) -> Entry {
+        self.page_by(ALL, batches, exclusions)
+    }
+
+    pub fn page_by(&self, seats: &[u8], batches: Ranges, exclusions: Position) -> Entry {
         let SummaryDue { from, draft, next } = self.state.summary_due(&self.network, self.first()).unwrap();
         let (generation, pages) = draft.map_or((next, 0), |draft| (draft.generation, draft.pages));
         let batch = Summary { generation, batches: batches.clone(), exclusions, pages }.page(pages);
         let Entry::Derivation(plain) = self.derivation(FIRST, batch, batches, ALL) else { unreachable!() };
         let update = Some(Update { from: from.map(|from| from.generation), exclusions });
-        Entry::Derivation(self.attest(FIRST, ALL, Derivation { update, ..plain.statement }))
+        Entry::Derivation(self.attest(FIRST, seats, Derivation { update, ..plain.statement }))
     }
 
     pub fn summarise(&mut self, pages: usize, batches: Range<u64>, exclusions: Position) {
@@ -25,7 +29,7 @@ impl Log {
         (0..pages).for_each(|_| _ = self.apply(&self.page(batches.clone().into(), exclusions)).unwrap());
     }
 
-    fn summary(&self) -> Option<Summary> {
+    pub fn summary(&self) -> Option<Summary> {
         self.first().summary(self.state.roster()).cloned()
     }
 
