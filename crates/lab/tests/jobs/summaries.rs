@@ -156,7 +156,7 @@ fn a_regression_is_exact_with_trips_subtracted_even_where_a_scan_takes_stripes()
 #[test]
 fn quantiles_are_the_same_over_the_most_rows_that_a_version_may_have() {
     let (mut pool, _) = pool(Layout::standard);
-    for sql in [BY_CITY, "SELECT city, quantile_disc(hourly_pay, 0.000001), median(hourly_pay) FROM trips GROUP BY 1"] {
+    for sql in [BY_CITY, "SELECT city, quantile_disc(hourly_pay, 0.100001), median(hourly_pay) FROM trips GROUP BY 1"] {
         let answers = [1 << 20, MAX_ROWS / pool.rows() as u64].map(|copies| {
             pool.copies = copies;
             serde_json::json!(pool.run(&pool.job(&Question::Sql(sql.into())).unwrap()).answer.unwrap())["rows"].take()
