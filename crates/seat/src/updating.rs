@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use ledgerline_ledger::{Boundary, Exclusions, Partition, Position, Ranges, State, Summary, SummaryDue};
+use ledgerline_ledger::{Boundary, Exclusions, Partition, Position, Ranges, Span, State, Summary, SummaryDue};
 
+use super::archived::Sought;
 use super::{Index, Saved, Seat};
 
 /// In the making of a summary, a run costs about as much as so many rows.
@@ -32,10 +33,16 @@ impl NextPage {
         Self { from: from.cloned(), to, packed: partition.packed_for(0), boundary: partition.boundary().clone() }
     }
 
-    /// Whether it adds retired batches. That takes weeks for each year of them.
-    pub fn remakes(&self) -> bool {
-        let counted = self.from.as_ref().map_or(0, Summary::end);
-        counted < self.to.end().min(self.boundary.batches())
+    /// What it goes on from, which is nothing if that generation is from before there was such a page.
+    pub fn source(&self) -> Summary {
+        let empty = || Summary { generation: 0, batches: Ranges::default(), exclusions: Position(0), pages: 0 };
+        self.from.clone().filter(|from| self.to.pages < from.pages).unwrap_or_else(empty)
+    }
+
+    /// The retired uploads that it may have to decrypt, in a partition with some range of drivers.
+    pub fn sought(&self, exclusions: &Exclusions, range: Span) -> Sought {
+        let from = self.source();
+        Sought::differing(exclusions, range, [&from, &self.to].map(|it| (&it.batches, it.exclusions)), &self.boundary)
     }
 
     /// Whether it only follows exclusions, for which an erasure may be waiting.

@@ -133,6 +133,11 @@ impl Partition {
         self.held_summaries(roster).max_by_key(|it| (it.end(), it.generation))
     }
 
+    /// No generation counts any batch from this one on, whoever holds it.
+    pub fn summarised_end(&self) -> u64 {
+        self.summaries.whole().map(Summary::end).max().unwrap_or(0)
+    }
+
     fn held_summaries(&self, roster: &Roster) -> impl Iterator<Item = &Summary> {
         let serving = roster.serving(&self.committee);
         self.summaries.whole().filter(move |it| self.has_pages(&it.numbers(), serving, self.committee.quorum()))

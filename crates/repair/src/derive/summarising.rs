@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use ledgerline_committee::{Context, Halt, PublicKey};
 use ledgerline_engine::SummaryCircuit;
-use ledgerline_ledger::{Position, Ranges, Summary};
+use ledgerline_ledger::{Ranges, Summary};
 use ledgerline_query::SummaryPage;
 use ledgerline_seat::archived::{Archived, Sought};
 use ledgerline_seat::cuts::{Cut, Source, Term, cut_archived, cut_with_packs, name_of_cuts};
@@ -36,12 +36,6 @@ async fn fetch(seat: &Arc<Seat>, sought: Sought, fetched: &Fetched) -> Option<Ar
     fetched.as_ref().map(|(_, archived)| archived.clone())
 }
 
-/// What a page goes on from, which is nothing if that generation is from before there was such a page.
-fn source(NextPage { from, to, .. }: &NextPage) -> Summary {
-    let empty = || Summary { generation: 0, batches: Ranges::default(), exclusions: Position(0), pages: 0 };
-    from.clone().filter(|from| to.pages < from.pages).unwrap_or_else(empty)
-}
-
 pub(super) struct Summarising {
     pub(crate) page: SummaryPage,
     circuit: SummaryCircuit,
@@ -51,11 +45,9 @@ pub(super) struct Summarising {
 
 impl Summarising {
     pub(crate) async fn prepare(seat: Arc<Seat>, next: NextPage, fetched: &Fetched) -> Self {
-        let (from, current) = (source(&next), seat.node.replica().current());
-        let counted = [&from, &next.to].map(|it| (&it.batches, it.exclusions));
-        let sought = Sought::differing(current.state.exclusions(), seat.range, counted, &next.boundary);
+        let sought = next.sought(seat.node.replica().current().state.exclusions(), seat.range);
         let archived = fetch(&seat, sought, fetched).await;
-        blocking(move || Self::new(&seat, &from, &next, archived)).await
+        blocking(move || Self::new(&seat, &next.source(), &next, archived)).await
     }
 
     fn new(seat: &Seat, from: &Summary, next: &NextPage, archived: Option<Arc<Archived>>) -> Self {

@@ -154,7 +154,9 @@ impl Repairer {
         (source, present): Source<'_>,
         rescue: bool,
     ) -> Vec<Ranges> {
-        let mut loads = Vec::<Ranges>::new();
+        let (mut loads, current) = (Vec::<Ranges>::new(), self.seat.node.replica().current());
+        // Jobs wait only for the batches that no summary counts, so those do not wait for the rest of a load.
+        let counted = custody_of(&self.seat, &current).map_or(0, |(partition, _)| partition.summarised_end());
         let (mut common, mut elements) = (Seats::default(), 0);
         for mut stretch in stretches.map(Iterator::peekable) {
             let holders = stretch.peek().map(|&first| source.holders_of(first)).unwrap_or_default().among(present);
@@ -167,7 +169,8 @@ impl Repairer {
                 // A sender may have the batches from before a split only in the store of the whole, and the rest in its own.
                 let is_inherited = |batch| source.forebear.is_some_and(|forebear| batch < forebear.batches);
                 let width = |batch| self.seat.batch(batch).map(|saved| self.seat.shape(&saved).width);
-                let is_alike = |first| is_inherited(first) == is_inherited(batch) && width(first) == width(batch);
+                let kind = |batch| (is_inherited(batch), batch < counted, width(batch));
+                let is_alike = |first| kind(first) == kind(batch);
                 let has_room = |load: &Ranges| {
                     load.count() < Load::MAX_BATCHES
                         && load.as_slice().len() < Load::MAX_RANGES
