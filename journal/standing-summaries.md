@@ -43,7 +43,7 @@ Both floors had ranked the members alike, so the same member would have won both
 
 Batches go newest first among those with equally few holders, since a job that has the summary needs only the last. After a split they go oldest first, which is how the senders copy their stores.
 
-MEASUREMENTS
+The measurements are [below](#measurements).
 
 ## The lasting generation
 
@@ -79,6 +79,15 @@ Stripes are sized for the 2^32 rows that a job can scan, and not for the version
 
 A quantile above $100.50 used to scan, and past 1.5 million retired rows that would have refused the whole job. One driver could have stopped every median so. The plan gave the range in place of the value. A number that is not the quantile
 would be read as one, so the cell is withheld, with that reason.
+
+## Measurements
+
+`world --scenario summary-day --trips 4096 --epoch 400` has a day's events in 2,391 s, among seven seats: 26 departures, 30 withdrawals, 300 jobs and 51 handoffs. One run of each (m):
+
+| | Seconds without a summary that has half of the batches | Bytes in all |
+| --- | --- | --- |
+| before | 684 | 6.6 GB |
+| after | 137 | 6.5 GB |
 
 ## Not done
 
