@@ -120,7 +120,9 @@ function Cells(answer: Shown) {
   );
   const isCharted = rows.length > 1 && key_columns.length > 0 && numbers.length > 0;
   const beyond = answer.withheld_beyond ?? [];
-  const explained = new Set([...small, ...beyond, ...(answer.withheld_unasked ?? [])].map((keys) => JSON.stringify(keys)));
+  const explained = new Set(
+    [...small, ...beyond, ...(answer.withheld_unasked ?? [])].map((keys) => JSON.stringify(keys)),
+  );
   const thin = withheld.filter((keys) => !explained.has(JSON.stringify(keys)));
   return (
     <>
