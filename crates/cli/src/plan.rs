@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use clap::Parser;
-use ledgerline_forecast::{Colluders, Forecast, Scenario};
+use ledgerline_forecast::{Colluders, Forecast, Scenario, ScenarioError};
 use ledgerline_ledger::Parameters;
 
 use crate::blueprint::PARTITION_ROWS;
@@ -71,7 +71,7 @@ pub struct Command {
     /// The mean number of trips in a contribution
     #[arg(long, default_value_t = 20.0)]
     trips_each: f64,
-    /// Pack all but so many of the newest rows [default: pack none]
+    /// Archive all but so many of the newest rows [default: none, but in the forecast of ten years two thirds of each partition's bound]
     #[arg(long)]
     indexed_rows: Option<u64>,
     /// A node's link in Mbit/s, in its slower direction
@@ -90,15 +90,25 @@ impl Command {
         let scenario = self.scenario();
         let forecast = scenario.forecast().map_err(Failure::bad_input)?;
         let full = self.days_until(|it| it.cost.partition_size > PARTITION_ROWS as f64);
-        let risky = self.days_until(|it| it.loss.yearly >= SAFE);
+        let risky = self.days_until(|it| it.yearly_loss() >= SAFE);
         let mut record = serde_json::to_value(forecast)?;
         record["days_until"] = serde_json::json!({"full": full, "risky": risky});
+        let years = self.years().map_err(Failure::bad_input)?;
+        let of_a_year = |it: &Forecast| {
+            let (mbit, disk_bytes, loss) = (it.mbit(), it.disk_bytes(), it.yearly_loss());
+            serde_json::json!({"mbit": mbit, "disk_bytes": disk_bytes, "loss": loss, "cost": it.cost, "archive": it.archive})
+        };
+        record["archiving"] = serde_json::json!({"year_1": of_a_year(&years[0]), "year_10": of_a_year(&years[1])});
         output.record(&record);
         describe(&scenario, &forecast, output);
-        for (title, rows) in [risks(&forecast), waits(&forecast), needs(&forecast), outlook(full, risky)] {
+        for (title, rows) in [risks(&forecast), waits(&forecast), needs(&forecast), outlook(&scenario, full, risky)] {
             output.say("");
             output
                 .table(&[title, ""], &Vec::from_iter(rows.into_iter().map(|(what, it)| vec![format!("  {what}"), it])));
+        }
+        if years[1].archive.is_some() {
+            output.say("");
+            output.table(&["With an archive", "year 1", "year 10"], &ten_years(&years));
         }
         if forecast.cost.handoffs_a_day * forecast.cost.repair_seconds > 86_400.0 {
             output.say("\nHandoffs fall due faster than they can finish. This network cannot keep its data.");
@@ -120,8 +130,17 @@ impl Command {
         Some(Vec::from_iter(0..most).partition_point(|&days| !holds(days)) as u32)
     }
 
+    /// The same network with an archive, after a year of intake and after ten.
+    fn years(&self) -> Result<[Forecast; 2], ScenarioError> {
+        let scenario = self.scenario();
+        let most = PARTITION_ROWS / 3 * 2 * u64::from(scenario.partitions());
+        let indexed_rows = Some(self.indexed_rows.map_or(most, |rows| rows.min(most)));
+        let after = |years: u32| Scenario { indexed_rows, after: Duration::from_hours(24 * 365) * years, ..scenario };
+        Ok([after(1).forecast()?, after(10).forecast()?])
+    }
+
     fn is_safe(&self) -> bool {
-        self.scenario().forecast().is_ok_and(|it| it.loss.yearly.max(it.capture.with_repairs) < SAFE)
+        self.scenario().forecast().is_ok_and(|it| it.yearly_loss().max(it.capture.with_repairs) < SAFE)
     }
 
     fn scenario(&self) -> Scenario {
@@ -206,7 +225,7 @@ fn needs(Forecast { cost, .. }: &Forecast) -> Section {
     ("Each node", rows)
 }
 
-fn outlook(full: Option<u32>, risky: Option<u32>) -> Section {
+fn outlook(scenario: &Scenario, full: Option<u32>, risky: Option<u32>) -> Section {
     let when = |days| match days {
         Some(0) => "at once".into(),
         Some(1) => "within a day".into(),
@@ -215,7 +234,29 @@ fn outlook(full: Option<u32>, risky: Option<u32>) -> Section {
     };
     let rows =
         vec![("uploads are refused, by default", when(full)), ("the yearly risk of loss would pass 0.1%", when(risky))];
-    ("At this intake", rows)
+    (if scenario.indexed_rows.is_some() { "At this intake" } else { "At this intake, with no archive" }, rows)
+}
+
+fn ten_years(years: &[Forecast; 2]) -> Vec<Vec<String>> {
+    let row = |what: &str, of: &dyn Fn(&Forecast) -> Option<String>| {
+        [format!("  {what}")].into_iter().chain(years.iter().map(|it| of(it).unwrap_or_default())).collect()
+    };
+    let (mbit, gigabytes) = (|it: f64| format!("{} Mbit/s", figure(it)), |it: f64| format!("{} GB", figure(it / 1e9)));
+    vec![
+        row("trips, in millions", &|it| Some(figure(it.cost.trips / 1e6))),
+        row("a node's mean traffic, each way", &|it| it.mbit().map(mbit)),
+        row("  handoffs", &|it| Some(mbit(it.cost.handoff_mbit))),
+        row("  archiving, and withdrawals", &|it| Some(mbit(it.archive?.archiving_mbit))),
+        row("  fragments", &|it| Some(mbit(it.archive?.fragments_mbit))),
+        row("  uploads, the log and 300 jobs a day", &|it| Some(mbit(it.archive?.other_mbit))),
+        row("its disk, in a handoff", &|it| Some(gigabytes(it.disk_bytes()))),
+        row("  fragments", &|it| Some(gigabytes(it.archive?.disk_bytes))),
+        row("the yearly risk of losing any trip", &|it| Some(chance(it.yearly_loss()))),
+        row("  with an object", &|it| Some(chance(it.archive?.loss))),
+        row("a median over 40 million archived trips", &|it| {
+            Some(format!("{} minutes", figure(it.archive?.reading_seconds / 60.0)))
+        }),
+    ]
 }
 
 fn chance(chance: f64) -> String {
@@ -263,9 +304,21 @@ mod tests {
     }
 
     #[test]
-    fn a_network_that_packs_its_rows_refuses_uploads_before_its_risk_is_too_great() {
-        let packing = Command::parse_from("plan --committee 22 --trips-each 12 --indexed-rows 48000000".split(' '));
-        let full = packing.days_until(|it| it.cost.partition_size > PARTITION_ROWS as f64).unwrap();
-        assert!(full > 90 && Command { after: Duration::from_hours(24) * full, ..packing }.is_safe(), "{full} days");
+    fn a_network_that_archives_never_fills_up_and_only_its_fragments_and_withdrawals_cost_more_with_the_years() {
+        let usual = Command::parse_from("plan --committee 22 --trips-each 12 --indexed-rows 45000000".split(' '));
+        assert_eq!(usual.days_until(|it| it.cost.partition_size > PARTITION_ROWS as f64), None);
+        let [first, tenth] = usual.years().unwrap();
+        assert!(tenth.cost.handoff_mbit < 1.05 * first.cost.handoff_mbit && tenth.yearly_loss() < SAFE);
+        let [early, late] = [first, tenth].map(|it| it.archive.unwrap());
+        assert!((9.9..10.1).contains(&(late.disk_bytes / early.disk_bytes)) && late.other_mbit == early.other_mbit);
+    }
+
+    #[test]
+    fn colluders_who_withhold_over_a_third_of_the_fragments_destroy_the_archive() {
+        let risk = |groups: u32| {
+            let command = Command::parse_from(format!("plan --committee 22 --colluding-groups {groups}").split(' '));
+            command.years().unwrap()[1].archive.unwrap().loss
+        };
+        assert!(risk(7) < 1e-6 && risk(15) > 0.99);
     }
 }

@@ -14,19 +14,16 @@ const ROW: f64 = 178.0;
 const HEADER: f64 = 515.0;
 const SEAL_KEY: f64 = 355.0;
 const PACKED_ROW: f64 = 4.25;
-/// So many packed rows count as one towards a partition's size.
-const PACKED_FOR_ONE: f64 = 40.0;
+/// Those of a summary, and of a key.
+const SUMMARY: f64 = 5.25e6;
+const KEY: f64 = 5.0;
 /// Elements as a driver deals them.
 const DEALT_ROW: f64 = 485.0;
 const DEALT_HEADER: f64 = 513.0;
-/// Rows for each trip, on synthetic trips.
-const PADDING: f64 = 1.11;
-/// What rounding up to a multiple of four adds to a short run, on average.
-const ROUNDING_ROWS: f64 = 1.5;
 const TAG_BYTES: f64 = 16.0;
 const PAPERS_BYTES: f64 = 750.0;
-/// What a pack keeps of those.
-const DIRECTORY_BYTES: f64 = 250.0;
+/// What a key table's directory has of a driver.
+const ACCOUNT_BYTES: f64 = 140.0;
 /// From the draw to the first part, and from the last to Release.
 const CEREMONY_SECONDS: f64 = 8.0;
 /// A median's measured bytes a trip at n = 13, over the 22.4 elements that one product sends there.
@@ -37,7 +34,7 @@ const MEDIAN_BYTES: f64 = 1_500.0 / 22.4;
 pub struct Cost {
     /// The trips that the network holds.
     pub trips: f64,
-    /// What counts against a partition's bound: its rows, of which packed ones count for a fortieth, and those of short uploads for more.
+    /// What counts against a partition's bound: its rows that are not retired, of which those of short uploads count for more.
     pub partition_size: f64,
     /// How many seats fall vacant before it is repaired.
     pub vacancies_to_repair: u32,
@@ -72,22 +69,23 @@ impl Cost {
     pub(crate) fn of(scenario: &Scenario) -> Self {
         let [nodes, partitions, n, t] =
             [scenario.nodes, scenario.partitions(), scenario.committee, scenario.t()].map(f64::from);
-        let each = scenario.trips_each;
-        let trips = scenario.trips as f64 + scenario.intake * scenario.after.as_secs_f64() / 3600.0 * each;
         // A contribution opens a logbook, and unless contributions crowd, it is a batch with a key of its own.
-        let rows = (each * PADDING).max(each + ROUNDING_ROWS).max(4.0);
-        let contributions = trips / each / partitions;
-        let indexed = scenario.indexed_rows.map_or(1.0, |most| (most as f64 / (trips / each * rows)).min(1.0));
-        let mean = |of_indexed: f64, of_packed: f64| indexed * of_indexed + (1.0 - indexed) * of_packed;
-        let elements = mean(rows * ROW + HEADER + SEAL_KEY, rows * PACKED_ROW);
-        let papers_bytes = contributions * (rows * TAG_BYTES + mean(PAPERS_BYTES, DIRECTORY_BYTES));
-        let disk_bytes = contributions * elements * ELEMENT_BYTES + papers_bytes;
+        let (trips, rows, archives) =
+            (scenario.all_trips(), scenario.rows_each(), scenario.indexed() < scenario.rows());
+        let contributions = scenario.indexed() / rows / partitions;
+        // It then also hands over its window's packs, and two generations of its summary and of its key table.
+        let of_archive = |elements: f64| if archives { elements } else { 0.0 };
+        let drivers = of_archive(2.0 * scenario.drivers() / partitions);
+        let elements = contributions * (rows * (ROW + of_archive(PACKED_ROW)) + HEADER + SEAL_KEY);
+        let elements = elements + of_archive(2.0 * SUMMARY) + drivers * KEY;
+        let papers_bytes = contributions * (rows * TAG_BYTES + PAPERS_BYTES) + drivers * ACCOUNT_BYTES;
+        let disk_bytes = elements * ELEMENT_BYTES + papers_bytes;
         let extent =
             Extent { rows: (contributions * rows) as u64, logbooks: contributions as u64, ..Extent::default() };
-        let partition_size = extent.bulk() as f64 * mean(1.0, 1.0 / PACKED_FOR_ONE);
+        let partition_size = extent.bulk() as f64;
         let vacancies_to_repair = 1 + Partition::spare_seats(scenario.committee as usize) as u32;
 
-        let (parcels, parts) = (sent_for_each(scenario), contributions * elements / PART);
+        let (parcels, parts) = (sent_for_each(scenario), elements / PART);
         let handoff_bytes = parts * PART * parcels * ELEMENT_BYTES * OVERHEAD;
         let seconds = |busy: f64| {
             let speed = |share| 1.0 / seconds_a_part(scenario, share);

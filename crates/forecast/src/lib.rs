@@ -4,6 +4,7 @@
 //! `docs/reference/sizing.md` lists what it assumes. Every probability is a sum of products of positive terms, so a tiny one is as
 //! accurate as a large one.
 
+mod archive;
 mod capture;
 mod cost;
 mod loss;
@@ -14,6 +15,7 @@ mod vacancies;
 
 use serde::Serialize;
 
+pub use crate::archive::Archive;
 pub use crate::capture::Capture;
 pub use crate::cost::Cost;
 pub use crate::loss::{Loss, Quorum};
@@ -34,6 +36,25 @@ pub struct Forecast {
     pub quorum: Quorum,
     /// What a node needs.
     pub cost: Cost,
+    /// What it needs besides, once rows are archived.
+    pub archive: Option<Archive>,
+}
+
+impl Forecast {
+    /// A node's disk in a handoff, with its fragments.
+    pub fn disk_bytes(&self) -> f64 {
+        self.cost.disk_bytes_in_a_handoff + self.archive.map_or(0.0, |archive| archive.disk_bytes)
+    }
+
+    /// All that the mean node sends, in Mbit/s, once rows are archived.
+    pub fn mbit(&self) -> Option<f64> {
+        self.archive.map(|it| self.cost.handoff_mbit + it.fragments_mbit + it.archiving_mbit + it.other_mbit)
+    }
+
+    /// The yearly chance of losing any trip, with a committee or with an object.
+    pub fn yearly_loss(&self) -> f64 {
+        self.loss.yearly + (1.0 - self.loss.yearly) * self.archive.map_or(0.0, |archive| archive.loss)
+    }
 }
 
 impl Scenario {
@@ -49,6 +70,7 @@ impl Scenario {
             loss: Loss::of(self, &cost, &conditions),
             quorum: Quorum::of(self, &cost, &conditions),
             cost,
+            archive: Archive::of(self),
         })
     }
 }

@@ -4,6 +4,11 @@ use std::time::Duration;
 
 pub(crate) const HOURS_A_YEAR: f64 = 365.0 * 24.0;
 
+/// Rows for each trip, on synthetic trips.
+const PADDING: f64 = 1.11;
+/// What rounding up to a multiple of four adds to a short run, on average.
+const ROUNDING_ROWS: f64 = 1.5;
+
 const MOST_NODES: u32 = 100_000;
 /// A charter allows no more.
 const LARGEST_COMMITTEE: u32 = 31;
@@ -49,7 +54,7 @@ pub struct Scenario {
     pub after: Duration,
     /// The mean number of trips in a contribution.
     pub trips_each: f64,
-    /// If older rows are packed: how many are not, over all partitions.
+    /// If older rows are archived: how many are not, over all partitions.
     pub indexed_rows: Option<u64>,
     /// What a node can send and receive, each, in Mbit/s.
     pub link_mbit: f64,
@@ -96,7 +101,28 @@ impl Scenario {
         self.committee / 3
     }
 
-    pub(crate) fn partitions(&self) -> u32 {
+    /// All that have been contributed.
+    pub(crate) fn all_trips(&self) -> f64 {
+        self.trips as f64 + self.intake * self.after.as_secs_f64() / 3600.0 * self.trips_each
+    }
+
+    /// The rows of a contribution, with its padding.
+    pub(crate) fn rows_each(&self) -> f64 {
+        (self.trips_each * PADDING).max(self.trips_each + ROUNDING_ROWS).max(4.0)
+    }
+
+    pub(crate) fn rows(&self) -> f64 {
+        self.all_trips() / self.trips_each * self.rows_each()
+    }
+
+    /// How many are not retired. Each partition's window is half an object too long, on average.
+    pub(crate) fn indexed(&self) -> f64 {
+        let beyond = f64::from(self.partitions()) * crate::archive::OBJECT_ROWS / 2.0;
+        self.indexed_rows.map_or(self.rows(), |window| self.rows().min(window as f64 + beyond))
+    }
+
+    /// How many committees sit at once.
+    pub fn partitions(&self) -> u32 {
         (self.nodes * 9 / (10 * self.committee)).max(1)
     }
 

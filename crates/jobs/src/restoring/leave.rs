@@ -82,10 +82,11 @@ impl Post {
         current.state.partition(self.partition).map_or(0, |it| it.boundary_for(self.work.began_ms).batches())
     }
 
-    /// What a scan needs, unless nothing is retired.
+    /// What a scan needs, unless nothing is retired, or all of that is lost.
     fn scan(&self, Snapshot { state, .. }: &Snapshot) -> Option<Expected> {
         let (partition, (days, hashes)) = (state.partition(self.partition).ok()?, self.work.bounds());
-        let boundary = Some(partition.boundary_for(self.work.began_ms)).filter(|it| it.batches() > 0)?;
+        let boundary = partition.boundary_for(self.work.began_ms);
+        (!Ranges::from(0..boundary.batches()).without(&partition.lost).is_empty()).then_some(())?;
         let scan = state.scan((partition, boundary), self.work.version, (days, &hashes));
         Some(Expected { sought: Sought::saved_at(boundary.batches(), scan.positions, hashes), rows: scan.rows })
     }
