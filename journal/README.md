@@ -103,6 +103,7 @@ One file for each decision: the problem, the options that were tried, their numb
 - [Robust standard errors](robust-errors.md)
 - [Rotating the council](council-rotation.md)
 - [Rules 4, and upgrades under load](rules-4.md)
+- [Reading the archive](reading-the-archive.md)
 - [Running a job without agreeing on its progress](running-jobs.md)
 - [Samples: studying the past](samples.md)
 - [Saving: batches, and what goes in them](saving.md)
