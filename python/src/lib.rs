@@ -145,7 +145,7 @@ impl Session {
             }
             let version = client.admission(job).await.map_err(refused)?;
             let note = |headway| {
-                if let Headway::Running { done, left } = headway {
+                if let Headway::Running { done, left, .. } = headway {
                     tell.send_replace((done, left.as_ref().map(Duration::as_secs_f64)));
                 } else if let Some(reason) = postponed.take_if(|_| headway == Headway::Postponed) {
                     _ = tell_postponed.send(reason.to_string());

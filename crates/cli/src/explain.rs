@@ -3,8 +3,10 @@
 use std::time::Duration;
 
 use futures::future::OptionFuture;
-use indicatif::{DecimalBytes, HumanCount};
-use ledgerline_client::{Client, Futile, Listed, Outlook, Refused, Sampled, Standing, UsesUp, explanation, spending};
+use indicatif::{DecimalBytes, HumanCount, HumanDuration};
+use ledgerline_client::{
+    ArchiveRead, Client, Futile, Listed, Outlook, Refused, Sampled, Standing, UsesUp, explanation, spending,
+};
 use ledgerline_engine::{Estimate, Job, Link, Pool, Terms};
 use ledgerline_ledger::{Answer, Extent, Position, Rejection, State};
 use ledgerline_query::{Plan, Question, Refusal};
@@ -32,11 +34,14 @@ pub(crate) async fn explain(
         ledgerline_client::weigh(client.network(), client.replica().format(version), question)?.declaration;
     let named = version.map(|named| state.jobs().version(named).ok_or(Rejection::UnknownVersion(named))).transpose()?;
     let extent = intake.read(declaration, named.map_or(state.extent(), |it| it.extent));
-    let widest = intake.widest(declaration, state.widest(), state.partitions().len());
+    let widest = intake.widest(declaration, state.widest_read(), state.partitions().len());
     let fullest = state.partitions().max_by_key(|partition| partition.extent.logbooks);
     let stock = OptionFuture::from(fullest.map(|partition| status::stock(client, partition, state.roster()))).await;
-    let (job, estimate, unpacking) =
+    let (job, pool, estimate, unpacking) =
         estimate(client, state, question, version, extent, stock.flatten().map_or(0, |stock| stock.masks))?;
+    let archive = ArchiveRead::check(&current, &job, named)?;
+    let restoring = job.estimate_restoring(pool, archive.rows);
+    let estimate = estimate + restoring;
     job.fits(widest.rows.min(extent.rows), widest.logbooks.min(extent.logbooks))?;
     let (lines, cost, pace) = (explanation(client.network(), job.plan()), job.cost(), pace(client, state).await);
     let (seconds, [products, masks, bytes]) = (
@@ -46,7 +51,7 @@ pub(crate) async fn explain(
     let (outlook, uses_up) =
         (Outlook::of(client.network(), &current, job.plan()), UsesUp::of(client.network(), state, job.plan()));
     let futile = Futile::check(client.network(), &current, job.plan()).err().map(|why| why.to_string());
-    let unpacking = unpacking.seconds * pace.unwrap_or(1.0);
+    let [unpacking, restoring] = [unpacking, restoring].map(|it| it.seconds * pace.unwrap_or(1.0));
     output.record(&json!({
         "event": "explained",
         "plan": lines,
@@ -55,6 +60,9 @@ pub(crate) async fn explain(
         "padded_rows": extent.rows,
         "packed_rows": packed_rows(state, extent),
         "unpacking_seconds": unpacking,
+        "archived_rows": archive.rows,
+        "restoring_seconds": restoring,
+        "allowed_in_seconds": archive.allowed_in.as_secs(),
         "rounds": cost.rounds,
         "products_per_row": cost.products_per_row,
         "products_per_logbook": cost.products_per_run,
@@ -87,6 +95,20 @@ pub(crate) async fn explain(
             humantime::format_duration(Duration::from_secs(unpacking.ceil() as u64)),
         ));
     }
+    if archive.rows > 0 {
+        output.say(format!(
+            "About {} of the rows are archived, and it is charged for restoring them. That is about {} of the wait, and far less if \
+             a job has read the same rows within the hour.",
+            HumanCount(archive.rows),
+            humantime::format_duration(Duration::from_secs(restoring.ceil() as u64)),
+        ));
+    }
+    if !archive.allowed_in.is_zero() {
+        let wait = HumanDuration(archive.allowed_in);
+        output.say(format!(
+            "The network's daily allowance of archived rows is spent, so it would first queue for {wait}."
+        ));
+    }
     output.say(format!(
         "Expect to wait about {}, {}, once it is admitted.",
         humantime::format_duration(Duration::from_secs(seconds.ceil() as u64)),
@@ -109,7 +131,7 @@ fn packed_rows(state: &State, read: Extent) -> u64 {
     packed.saturating_sub(state.extent().rows.saturating_sub(read.rows)).min(read.rows)
 }
 
-/// A job, all that it takes, and the part of that which is unpacking.
+/// A job, what it runs on, all that it takes but for restoring, and the part of that which is unpacking.
 fn estimate(
     client: &Client,
     state: &State,
@@ -117,7 +139,7 @@ fn estimate(
     version: Option<Position>,
     extent: Extent,
     stock: u64,
-) -> Result<(Job, Estimate, Estimate), Refusal> {
+) -> Result<(Job, Pool, Estimate, Estimate), Refusal> {
     let (format, min_drivers) = (client.replica().format(version), client.network().parameters().min_drivers as usize);
     let terms = Terms { min_drivers, rows: extent.rows, seed: Digest::default() };
     let plan = Plan::to_run(format.schema(), question, client.network().parameters().reviewers)?;
@@ -139,7 +161,7 @@ fn estimate(
     };
     let unpacking = job.estimate_unpacking(pool, packed_rows(state, extent));
     let estimate = job.estimate(pool) + unpacking;
-    Ok((job, estimate, unpacking))
+    Ok((job, pool, estimate, unpacking))
 }
 
 /// About what share of the saved batches have all the derived columns that a job can use.
@@ -167,12 +189,13 @@ fn is_local(client: &Client) -> bool {
 async fn pace(client: &Client, state: &State) -> Option<f64> {
     let took = |Listed { question, asked_ms, standing, .. }: Listed| match standing {
         Standing::Answered { version, answer: Answer::Published(_), at_ms, .. } => {
-            let (job, estimate, _) =
+            let (job, _, estimate, _) =
                 estimate(client, state, &question, Some(version), state.jobs().version(version)?.extent, 0).ok()?;
             // Nothing says what stock or derived columns it found, and those can change a wait a hundredfold.
             let cost = job.cost();
             let is_plain = cost.masks_per_row + cost.masks_per_run == 0.0 && job.derived_sets().is_empty();
-            is_plain.then_some((at_ms.saturating_sub(asked_ms) as f64 / 1000.0, estimate.seconds))
+            let restores = state.partitions().any(|it| it.archived_rows() > 0) && job.scans();
+            (is_plain && !restores).then_some((at_ms.saturating_sub(asked_ms) as f64 / 1000.0, estimate.seconds))
         }
         _ => None,
     };

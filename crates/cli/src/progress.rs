@@ -3,7 +3,7 @@
 use std::fmt::Display;
 use std::time::Duration;
 
-use indicatif::{HumanDuration, ProgressBar, ProgressFinish, ProgressStyle};
+use indicatif::{HumanCount, HumanDuration, ProgressBar, ProgressFinish, ProgressStyle};
 use ledgerline_client::{Headway, Holdup};
 use ledgerline_ledger::JobId;
 use serde_json::{Value, json};
@@ -44,20 +44,33 @@ pub(crate) struct Waiting {
     bar: ProgressBar,
     /// What the last line for scripts said, but for the time left.
     shown: Option<Value>,
+    has_told_of_archive: bool,
 }
 
 impl Waiting {
     pub fn new(output: Output, job: JobId) -> Self {
         let bar = if output.json { ProgressBar::hidden() } else { ProgressBar::new(1000) };
         let style = ProgressStyle::with_template("{bar:40} {percent}% {msg}").expect("the template is well formed");
-        Self { output, job, bar: bar.with_style(style).with_finish(ProgressFinish::AndClear), shown: None }
+        Self {
+            output,
+            job,
+            bar: bar.with_style(style).with_finish(ProgressFinish::AndClear),
+            shown: None,
+            has_told_of_archive: false,
+        }
     }
 
     pub fn show(&mut self, headway: Headway) {
         let mut line = json!({"event": "progress", "job": self.job.to_string()});
         match headway {
-            Headway::Queued { ahead } => {
-                self.bar.set_message(format!("queued; {ahead} older jobs like it are open"));
+            Headway::Queued { ahead, archive } => {
+                self.bar.set_message(match archive.map(|it| it.allowed_in).filter(|wait| !wait.is_zero()) {
+                    Some(wait) => {
+                        format!("queued; the daily allowance of archived rows has room in {}", HumanDuration(wait))
+                    }
+                    None => format!("queued; {ahead} older jobs like it are open"),
+                });
+                archive.into_iter().for_each(|it| line["allowed_in_seconds"] = json!(it.allowed_in.as_secs()));
                 line["ahead"] = json!(ahead);
             }
             Headway::Postponed => {
@@ -68,14 +81,23 @@ impl Waiting {
                 self.bar.set_message(backlog.to_string());
                 line["waiting_for"] = json!({"partition": backlog.partition.0, "batches_to_come": backlog.to_come});
             }
-            Headway::Running { done, left } => {
+            Headway::Running { done, left, .. } => {
                 self.bar.set_position((done * 1000.0) as u64);
                 self.bar
                     .set_message(left.map(|left| format!("about {} to go", HumanDuration(left))).unwrap_or_default());
                 (line["done"], line["seconds_left"]) = (json!(done), json!(left.as_ref().map(Duration::as_secs)));
             }
         }
-        let now = json!([line["ahead"], line["waiting_for"], line["done"], line["postponed"]]);
+        if let Headway::Queued { archive: Some(read), .. } | Headway::Running { archive: Some(read), .. } = headway {
+            line["archived_rows"] = json!(read.rows);
+            if !std::mem::replace(&mut self.has_told_of_archive, true) {
+                let rows = HumanCount(read.rows);
+                self.bar.suspend(|| {
+                    self.output.say(format!("It reads about {rows} archived rows, which are restored first."))
+                });
+            }
+        }
+        let now = json!([line["archived_rows"], line["ahead"], line["waiting_for"], line["done"], line["postponed"]]);
         if self.shown.replace(now.clone()) != Some(now) {
             self.output.record(&line);
             if headway == Headway::Postponed {

@@ -22,10 +22,10 @@ mod upgrade;
 
 pub use alarms::{alarms, has_left};
 pub use analyst::{
-    Backlog, BadExhibit, Brief, Caveats, Earlier, Exhibit, Futile, Headway, Holdup, Interim, LastPublished, Listed,
-    Listing, Outlook, Precedents, Prospect, Refused, Run, Sampled, Scope, SeriesSoFar, Shown, Similar, Standing,
-    UsesUp, Weighed, check_whole, explanation, framed, held_because, is_interim, offered_version, printed_row,
-    printed_table, spending, weigh,
+    ArchiveRead, Backlog, BadExhibit, Brief, Caveats, Earlier, Exhibit, Futile, Headway, Holdup, Interim,
+    LastPublished, Listed, Listing, Outlook, Precedents, Prospect, Refused, Run, Sampled, Scope, SeriesSoFar, Shown,
+    Similar, Standing, TooMuchArchive, UsesUp, Weighed, check_whole, explanation, framed, held_because, is_interim,
+    offered_version, printed_row, printed_table, spending, weigh,
 };
 pub use backoff::Backoff;
 pub use catalogues::Catalogues;

@@ -10,8 +10,8 @@ use ledgerline_committee::gadget::DIGITS;
 use ledgerline_query::ColumnSet;
 
 use crate::circuit::Circuit;
-use crate::cost::Loads;
-use crate::pack::unpacking;
+use crate::cost::{Load, Loads};
+use crate::pack::{spelling, unpacking};
 use crate::tally::Tally;
 use crate::{CHUNKS_OF_A_JOB, Job, PackLimit, Round};
 
@@ -34,6 +34,13 @@ const COMPARISON: usize = 3 * DIGITS + 40;
 const SEARCH_STEPS: usize = 30;
 /// A chunk of packed rows takes as much memory as any may.
 const UNPACKED_AT_ONCE: f64 = 4.0;
+
+/// The products that decrypt an archived row, and those for each upload's keys and key check; and the steps of a piece of so many rows.
+const DECRYPTING: [f64; 2] = [236.0, 850.0];
+const PIECE: (f64, f64) = (400.0, 12_288.0);
+/// How many pieces are under way at once, and what part of an ordinary attempt's bytes their crews send.
+const RESTORED_AT_ONCE: f64 = 6.0;
+const AMONG_A_CREW: f64 = 0.7;
 
 /// What lies between the members.
 #[derive(Clone, Copy, Debug)]
@@ -234,6 +241,40 @@ impl Job {
             };
             effort.add_to(&mut estimate, pool, 0.0);
         }
+        estimate
+    }
+
+    /// Whether it is likely to have a round that no summary serves.
+    pub fn scans(&self) -> bool {
+        self.plausible_rounds().any(|round| round.lookup().is_none())
+    }
+
+    /// What it takes besides, if so many of the rows that it reads are archived, and none of them has been kept from an earlier job.
+    pub fn estimate_restoring(&self, pool: Pool, rows: u64) -> Estimate {
+        let (format, rows, partitions) = (self.format.pack(), rows as f64, pool.partitions.max(1) as f64);
+        let runs = pool.logbooks as f64 * rows / self.terms.rows.max(1) as f64;
+        let in_all = |Loads { row, run, .. }: Loads, of: fn(Load) -> f64| of(row) * rows + of(run) * runs;
+        let [columns, cities] = self.reads();
+        let (unpacked, steps) = unpacking(format, columns.clone(), cities.clone());
+        let spelt = Vec::from_iter(self.reads_of_rounds().into_iter().map(|reads| spelling(format, reads)));
+        let products = |loads| in_all(loads, |load| load.products as f64);
+        let to_split = products(unpacked) - products(spelling(format, [columns, cities]).0);
+        let to_spell: f64 = spelt.iter().map(|it| products(it.0)).sum();
+        let steps = PIECE.0 + (steps + spelt.iter().map(|it| it.1).sum::<usize>()) as f64;
+        let (each, mut estimate) = ((rows / partitions / PIECE.1).ceil(), Estimate::default());
+        let at_once = each.clamp(1.0, RESTORED_AT_ONCE);
+        let effort = Effort {
+            // Dealing the fields to the followers takes what the crew saves on making them.
+            products: AMONG_A_CREW * (DECRYPTING[0] * rows + DECRYPTING[1] * runs + to_spell) + to_split,
+            masks: in_all(unpacked, |load| load.masks),
+            steps: AMONG_A_CREW * steps * each * partitions,
+            depth: steps * (each / at_once).ceil(),
+            attempts: each * partitions,
+            committees: partitions,
+            at_once,
+            ..Effort::default()
+        };
+        (rows > 0.0).then(|| effort.add_to(&mut estimate, pool, 0.0));
         estimate
     }
 

@@ -11,7 +11,7 @@ mod value;
 use std::collections::BTreeSet;
 use std::mem::replace;
 
-pub(crate) use self::calendar::days;
+pub(crate) use self::calendar::{days, first_day};
 use self::cells::Cells;
 pub(crate) use self::model::regression;
 use self::opening::Opening;

@@ -223,6 +223,17 @@ impl Plan {
         self.frame().and_then(|frame| frame.sample).map_or(0..=u64::MAX, |sample| sample.hashes())
     }
 
+    /// A day before which none of its trips can have been saved, if it bounds `started_at`. A local date may be ahead of the log's.
+    pub fn first_day_saved(&self) -> Option<u32> {
+        let filter = match &self.analysis {
+            Analysis::Table(table) => table.subquery.as_ref().map_or(&table.filter, |subquery| &subquery.filter),
+            Analysis::Regression(regression) => &regression.filter,
+            Analysis::Study(study) => return study.plans.iter().map(Self::first_day_saved).min()?,
+        };
+        let day = lower::first_day(filter)?.pred_opt()?;
+        (day - chrono::NaiveDate::default()).num_days().try_into().ok()
+    }
+
     /// What there is to compute.
     pub fn analysis(&self) -> &Analysis {
         &self.analysis

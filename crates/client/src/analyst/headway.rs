@@ -10,7 +10,7 @@ use ledgerline_messages::wire;
 use ledgerline_sharing::{Prg, Seed};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::Client;
+use crate::{ArchiveRead, Client};
 
 /// The pause after a member has failed to answer.
 const PAUSE: Duration = Duration::from_millis(20);
@@ -22,6 +22,8 @@ pub enum Headway {
     Queued {
         /// How many older jobs of its lane are running or queued.
         ahead: usize,
+        /// What it reads of the archive, once the log knows.
+        archive: Option<ArchiveRead>,
     },
     /// It waits for another try. [`crate::Holdup::Postponed`] says why.
     Postponed,
@@ -33,6 +35,8 @@ pub enum Headway {
         done: f64,
         /// How long the rest will take at the pace so far, once there is a pace.
         left: Option<Duration>,
+        /// What it reads of the archive.
+        archive: Option<ArchiveRead>,
     },
 }
 
@@ -74,12 +78,13 @@ impl Client {
         loop {
             let current = self.replica().current();
             let job = current.state.jobs().get(&id);
+            let archive = job.and_then(|job| ArchiveRead::of_open(&current, job));
             let Some(Stage::Running { home, .. }) = job.map(|job| job.stage) else {
                 let runs = |it: &Job| matches!(it.stage, Stage::Running { .. });
                 let begun =
                     self.replica().until(|current| current.state.jobs().get(&id).is_some_and(runs).then_some(()));
                 if let (Err(_), Some(job)) = (timeout(Watch::WAIT, begun).await, job) {
-                    let queued = Headway::Queued { ahead: ahead_of(&current, job) };
+                    let queued = Headway::Queued { ahead: ahead_of(&current, job), archive };
                     report(job.postponed_until_ms().map_or(queued, |_| Headway::Postponed));
                 }
                 continue;
@@ -93,8 +98,11 @@ impl Client {
             match news {
                 Some(News { thousandths }) if asked.elapsed() >= Watch::WAIT / 2 => {
                     let done = f64::from(thousandths.min(999)) / 1000.0;
-                    let running =
-                        Headway::Running { done, left: left(*first.get_or_insert((Instant::now(), done)), done) };
+                    let running = Headway::Running {
+                        done,
+                        left: left(*first.get_or_insert((Instant::now(), done)), done),
+                        archive,
+                    };
                     let backlog = Backlog::longest(&current);
                     // The wait says nothing of the pace.
                     first = first.filter(|_| backlog.is_none());

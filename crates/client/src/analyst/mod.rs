@@ -1,5 +1,6 @@
 //! Asking a question, following its job, and reading what others have asked.
 
+mod archive;
 mod backwards;
 mod caveats;
 mod earlier;
@@ -20,6 +21,7 @@ use std::sync::Arc;
 
 use ledgerline_committee::SigningKey;
 use ledgerline_engine::{Cost, Job, Terms};
+use ledgerline_ledger::archive::Reading;
 use ledgerline_ledger::{
     self as ledger, Abort, Cancellation, Declaration, Entry, JobId, JobRequest, Network, Position, Rejection, Signed,
     Snapshot,
@@ -27,6 +29,7 @@ use ledgerline_ledger::{
 use ledgerline_query::{Answer, Format, Plan, Question, Refusal};
 use ledgerline_sharing::{Digest, Prg, Seed};
 
+pub use self::archive::{ArchiveRead, TooMuchArchive};
 pub use self::caveats::{Caveats, check_whole, is_interim};
 pub use self::earlier::{Earlier, Interim, LastPublished};
 pub use self::exhibit::{BadExhibit, Exhibit, Shown};
@@ -58,6 +61,9 @@ pub enum Refused {
     /// It is a study that would show nothing.
     #[error(transparent)]
     Futile(#[from] Futile),
+    /// It would read too much of the archive.
+    #[error(transparent)]
+    Archive(#[from] TooMuchArchive),
     /// Its home committee gave this reason.
     #[error("{0}")]
     AtHome(String),
@@ -151,6 +157,18 @@ impl Client {
             let (format, asked) = (self.replica().format(version), question.clone());
             let plan = blocking(move || Plan::new(format.schema(), &asked)).await?;
             Futile::check(self.network(), &*self.catch_up().await, &plan)?;
+        }
+        if self
+            .replica()
+            .current()
+            .state
+            .partitions()
+            .any(|it| it.boundary_for(u64::MAX).extent.rows > Reading::MOST_ROWS)
+        {
+            let (network, format, asked) = (self.network().clone(), self.replica().format(version), question.clone());
+            let (job, current) = (blocking(move || as_at_home(&network, format, &asked)).await?, self.catch_up().await);
+            let named = version.and_then(|named| current.state.jobs().version(named));
+            blocking(move || ArchiveRead::check(&current, &job, named)).await?;
         }
         let mut nonce = Prg::new(&Seed::fresh()).bytes::<8>();
         nonce[8 - mark.len()..].copy_from_slice(mark);

@@ -71,6 +71,11 @@ fn position(moment: impl Into<NaiveDateTime>) -> u64 {
         + u64::from(moment.num_seconds_from_midnight())
 }
 
+/// The first day on which a filter may choose a trip, unless that is the first that there is.
+pub(crate) fn first_day(filter: &Filter) -> Option<NaiveDate> {
+    Period::Day.starts(filter).first().copied().filter(|&day| position(day) > 0)
+}
+
 /// Each day on which a filter may choose a trip, as all that is true of its trips' dates.
 pub(crate) fn days(filter: &Filter) -> impl Iterator<Item = Filter> + use<> {
     Period::Day.starts(filter).into_iter().map(|day| {

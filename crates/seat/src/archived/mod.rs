@@ -148,3 +148,35 @@ impl Chosen {
         self.uploads.iter().map(|&at| self.from.uploads[at].rows().len()).sum()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn pieces_have_every_row_and_header_once_and_part_only_an_upload_that_is_too_long() {
+        let file = ledgerline_disk::Dir::open(&std::env::temp_dir()).unwrap().nameless_file().unwrap();
+        let (mut all, mut starts) = (Archived { below: 1, uploads: Vec::new(), pieces: Vec::new(), file }, Vec::new());
+        let long = [4, 3 * PIECE_ROWS as u32, 8];
+        for group in [vec![&[4, 8][..]; 3000], vec![&[12], &long, &[4]], vec![], vec![&[4]]] {
+            for runs in group {
+                let (row, run) = all.uploads.last().map_or((0, 0), |it| (it.rows().end, it.run + it.runs.len()));
+                let (driver, saved, hash) = (PublicKey([0; 32]), Position(0), Digest::of("upload", &row));
+                let found = Found { driver, batch: 0, saved, runs: runs.into(), row, run, bytes: 0..0, hash };
+                starts.extend(found.rows_of_runs().map(|rows| rows.start));
+                all.uploads.push(found);
+            }
+            all.cut_into_pieces();
+        }
+        let pieces = all.pieces();
+        assert!(pieces.iter().flat_map(|it| it.rows.clone()).eq(0..36_032 + 3 * PIECE_ROWS));
+        assert!(pieces.iter().flat_map(|it| it.runs.clone()).eq(0..starts.len()));
+        let headers =
+            |piece: &Piece| Vec::from_iter(all.headers_of(piece).into_iter().map(|row| piece.rows.start + row));
+        assert!(pieces.iter().flat_map(headers).eq(starts));
+        let is_parted = |piece: &&Piece| all.reaching(&piece.rows)[0].row != piece.rows.start;
+        assert!(pieces.iter().filter(is_parted).all(|piece| *all.reaching(&piece.rows)[0].runs == long));
+        assert!(pieces.iter().all(|piece| piece.rows.len() <= PIECE_ROWS));
+        assert_eq!(std::collections::BTreeSet::from_iter(pieces.iter().map(|it| it.name)).len(), pieces.len());
+    }
+}
