@@ -9,7 +9,7 @@ use anyhow::{Context as _, ensure};
 use ledgerline_archive::cipher::{self, Ciphertext, KEY, Keys, Nonce, Upload, clear};
 use ledgerline_committee::{Context, Fallback, Halt, Program};
 use ledgerline_engine::{Job, Terms, Unpacked, elements_of, spell, split, unpack};
-use ledgerline_query::{Format, Plan, Question, Schema};
+use ledgerline_query::{Format, Plan, Question, Schema, StandardErrors};
 use ledgerline_sharing::{Digest, Fp, Prg, Seed, Shares};
 use serde::Serialize;
 
@@ -23,7 +23,7 @@ const ROWS_OF_A_PARTITION: f64 = 1_350_000.0;
 /// How to run the benchmark.
 #[derive(clap::Args, Clone, Serialize)]
 pub struct Options {
-    /// The question, in SQL
+    /// The question: SQL, or a regression's formula
     #[arg(default_value = "SELECT city, median(hourly_pay) FROM trips WHERE started_at >= '2026-03-10' GROUP BY city")]
     question: String,
     /// The committee size: 4, 7, 10, ...
@@ -89,7 +89,13 @@ impl Options {
     pub fn measure(&self) -> anyhow::Result<Findings> {
         let names = |count| Vec::from_iter((0..count).map(|at| format!("n{at}")));
         let format = Arc::new(Format::new(&Schema::new(names(512), names(8))?));
-        let plan = Plan::new(format.schema(), &Question::Sql(self.question.clone()))?;
+        let question = match self.question.clone() {
+            formula if formula.contains('~') => {
+                Question::Regression { formula, filter: None, errors: StandardErrors::Classical }
+            }
+            sql => Question::Sql(sql),
+        };
+        let plan = Plan::new(format.schema(), &question)?;
         let terms = Terms { min_drivers: 10, rows: 1 << 26, seed: Digest::default() };
         let rounds = Job::new(format.clone(), plan, terms)?.reads_of_rounds();
 
