@@ -37,6 +37,8 @@ pub struct Chunk {
     pub(crate) cities: BTreeMap<usize, Shares>,
     /// If the rows stand for the cells of a grouping, which each is.
     pub(crate) cells: Vec<usize>,
+    /// If that is a [secret](crate::sparse), a column for each cell instead.
+    pub(crate) secret_cells: Vec<Arc<Shares>>,
     /// What the round before left, unless it is to be worked out again.
     pub(crate) left: Option<Left>,
     pub(crate) portion: Portion,
@@ -54,7 +56,7 @@ pub struct Summed {
 /// Columns that save the next round some work, and can be done without.
 #[derive(Clone, Default)]
 pub(crate) struct Left {
-    /// Those that the first round worked out for all.
+    /// Those that the first round worked out for all, and then any secret cells.
     pub derived: Vec<Arc<Shares>>,
     /// Which rows are still in play.
     pub kept: Vec<Shares>,

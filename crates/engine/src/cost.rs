@@ -197,10 +197,14 @@ impl Rollup {
         slots * self.lanes.len() * self.width()
     }
 
+    /// What each row takes before it is summed.
+    pub fn row_load(&self) -> Load {
+        self.circuit.load() + held(self.columns().len() + self.lanes.len() + self.sums.len() + HELD_FOR_A_TERM)
+    }
+
     /// Its own loads, with those of what is done to its result.
     fn loads(&self, after: Loads) -> Loads {
-        let (lanes, sums) = (self.lanes.len(), self.width());
-        let row = self.circuit.load() + held(self.columns().len() + lanes + self.sums.len() + HELD_FOR_A_TERM);
+        let (lanes, sums, row) = (self.lanes.len(), self.width(), self.row_load());
         let own = PRODUCT * (lanes * sums * usize::from(self.multiplies())) + held(lanes * sums);
         let (slot, cities) = (own + after.row * lanes + after.run, self.subject.format.schema().cities().len());
         if self.by_city {
@@ -231,6 +235,29 @@ impl Pass {
     /// Its loads, with the preparation or without, and for short drivers or any. Where a partition has many, most are short.
     /// Every row is taken to have its derived columns.
     pub fn loads(&self, prepares: bool, is_short: bool) -> Loads {
+        let loads = self.loads_of_prepared(prepares, is_short);
+        match &self.preparation.rollup {
+            Some(rollup) if prepares => rollup.loads(loads),
+            Some(rollup) => Loads { run: loads.row * rollup.lanes.len() + loads.run, ..Loads::default() },
+            None => loads,
+        }
+    }
+
+    /// The same for drivers who are taken [a trip at a time](crate::sparse), if any are.
+    pub fn sparse_loads(&self, prepares: bool) -> Option<Loads> {
+        Some(self.sparse()?.sparse_loads(self.loads_of_prepared(prepares, true), prepares))
+    }
+
+    /// What a pool takes at most, whichever of those two its drivers are. The others' cells are then spread over many rows.
+    pub fn loads_of_any(&self, prepares: bool) -> Loads {
+        let dense = self.loads(prepares, true);
+        let Some((sparse, rollup)) = self.sparse_loads(prepares).zip(self.sparse()) else { return dense };
+        let spread = dense.row.products + (dense.run + dense.driver).products / rollup.sparse_rows;
+        Loads { row: Load { products: sparse.row.products.max(spread), ..sparse.row }, ..sparse }
+    }
+
+    /// Those of its rows after any rollup.
+    fn loads_of_prepared(&self, prepares: bool, is_short: bool) -> Loads {
         let (preparation, mut loads) = (&self.preparation, self.tallies.loads());
         if let Some((rollup, tallies)) = &self.distinct {
             loads = loads + rollup.loads(tallies.loads());
@@ -238,14 +265,7 @@ impl Pass {
         if prepares {
             loads.row = loads.row + preparation.load(is_short);
         }
-        if self.reads_late() {
-            loads = self.read_late(loads, prepares);
-        }
-        match &preparation.rollup {
-            Some(rollup) if prepares => rollup.loads(loads),
-            Some(rollup) => Loads { run: loads.row * rollup.lanes.len() + loads.run, ..Loads::default() },
-            None => loads,
-        }
+        if self.reads_late() { self.read_late(loads, prepares) } else { loads }
     }
 
     /// The same loads, with the memory that they take if no column is held for longer than a step is computed.
@@ -287,11 +307,22 @@ impl Pass {
             let (whole, slot) = (rollup.subtotals_len(), rollup.lanes.len() * rollup.width());
             2 * (rows / limit.rows * whole + (runs / limit.runs * whole).min(runs * slot))
         });
-        sums + columns * prepared + subtotals + if prepares { rows * self.derived().width() } else { 0 }
+        let prepared = self.sparse().map_or(columns * prepared, |Rollup { lanes, sparse_rows, .. }| {
+            let cells = if prepares && self.preparation.lasting > 0 { lanes.len() } else { 0 };
+            let of_a_driver = (columns * lanes.len()).max((columns + cells) * sparse_rows);
+            of_a_driver * runs.min(rows.div_ceil(*sparse_rows))
+        });
+        sums + prepared + subtotals + if prepares { rows * self.derived().width() } else { 0 }
     }
 }
 
 impl Loads {
+    /// How many rows a chunk may have, if these are those of sparse drivers. Each has a few at least.
+    pub fn most_sparse_rows(self) -> usize {
+        let held = self.row.held_by(true) + (self.run + self.driver).held_by(true) / 4;
+        (BUDGET_WITH_MASKS / held.max(1)).max(1)
+    }
+
     pub fn limit(self, by_driver: bool, cities: usize) -> ChunkLimit {
         let fit = |load: Load, budget, is_short| {
             ((if load.masks > 0.0 { BUDGET_WITH_MASKS } else { budget }) / load.held_by(is_short).max(1)).max(1)
@@ -302,6 +333,7 @@ impl Loads {
             drivers: by_driver.then(|| fit(self.driver, RUN_BUDGET, false)),
             short_runs: fit(self.run, RUN_BUDGET, true),
             short_drivers: fit(self.driver, RUN_BUDGET, true),
+            sparse_rows: [0; 2],
             cities,
             closes_in_parts: false,
             stretch: 1,

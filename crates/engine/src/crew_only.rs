@@ -19,9 +19,10 @@ const PRODUCTS_A_COLUMN: usize = 3;
 impl Preparation {
     /// Whether it has columns for later rounds that are worth making among the crew, and then dealing to all.
     pub fn shares_columns(&self) -> bool {
+        let cells = self.rollup.iter().filter(|rollup| rollup.sparse_rows > 0).map(|rollup| rollup.lanes.len());
         self.lasting > 0
             && !self.circuit.packs.is_empty()
-            && PRODUCTS_A_COLUMN * self.lasting < self.circuit.load().products
+            && PRODUCTS_A_COLUMN * (self.lasting + cells.sum::<usize>()) < self.circuit.load().products
     }
 }
 
@@ -49,7 +50,7 @@ impl Round {
         }
         let columns = summed.left.derived.iter().map(Arc::as_ref);
         let shared = cx.share_result(Shares::concat([&summed.sums].into_iter().chain(columns))).await?;
-        Ok(self.summed_of(&shared))
+        Ok(self.summed_of(&shared, summed.left.derived.len()))
     }
 
     /// A follower's side of that, for a chunk of whole drivers with these runs.
@@ -60,12 +61,13 @@ impl Round {
         let Preparation { rollup, lasting, .. } = &*self.pass.preparation;
         let trips = Chunk { runs: runs.to_vec(), ..Chunk::default() };
         let rows = rollup.as_ref().map_or(trips.rows(), |rollup| rollup.frame(&trips).rows());
-        Ok(self.summed_of(&cx.await_result(self.sums() + lasting * rows).await?))
+        let columns = lasting + rollup.iter().filter(|it| it.is_sparse(&trips)).map(|it| it.lanes.len()).sum::<usize>();
+        Ok(self.summed_of(&cx.await_result(self.sums() + columns * rows).await?, columns))
     }
 
-    fn summed_of(&self, shared: &Shares) -> Summed {
+    fn summed_of(&self, shared: &Shares, count: usize) -> Summed {
         let (sums, columns) = shared.split_at(self.sums());
-        let derived = Shares::from(columns).pieces(self.pass.preparation.lasting).into_iter().map(Arc::new).collect();
+        let derived = Shares::from(columns).pieces(count).into_iter().map(Arc::new).collect();
         Summed { sums: sums.into(), left: Left { derived, ..Left::default() } }
     }
 }

@@ -280,7 +280,10 @@ impl Job {
 
     fn estimate_over(&self, pool: Pool, has_derived: bool) -> Estimate {
         let limit = self.limit();
-        let most_runs = limit.short_runs.min(limit.drivers.map_or(usize::MAX, |_| limit.short_drivers));
+        let [most_rows, most_runs] = match limit.sparse_rows {
+            [0, _] => [limit.rows, limit.short_runs.min(limit.drivers.map_or(usize::MAX, |_| limit.short_drivers))],
+            [_, rows] => [rows.min(limit.rows), usize::MAX],
+        };
         let partitions = pool.partitions.max(1) as f64;
         let logging = LOG_DELAY + LOG_HOPS * pool.link.hop;
         let mut estimate = Estimate { seconds: logging + CLIENT_HOPS * pool.link.hop, ..Estimate::default() };
@@ -288,7 +291,7 @@ impl Job {
         for round in self.plausible_rounds() {
             let scanned = if pool.summarised > 0.0 && round.lookup().is_some() { 1.0 - pool.summarised } else { 1.0 };
             let (rows, runs) = (scanned * self.terms.rows as f64, scanned * pool.logbooks as f64);
-            let each = ((rows / limit.rows as f64).max(runs / most_runs as f64) / partitions).ceil().max(1.0);
+            let each = ((rows / most_rows as f64).max(runs / most_runs as f64) / partitions).ceil().max(1.0);
             let chunks = each * partitions;
             let (Loads { row, run, driver, .. }, sums) = (round.loads_over(has_derived), round.sums() as f64);
             let in_all = |row: usize, run: usize| row as f64 * rows + run as f64 * runs;
@@ -322,7 +325,7 @@ impl Job {
 
 impl Round {
     fn loads_over(&self, has_derived: bool) -> Loads {
-        self.pass_over(has_derived).loads(!self.resumes(), true)
+        self.pass_over(has_derived).loads_of_any(!self.resumes())
     }
 
     fn steps(&self, has_derived: bool) -> usize {

@@ -20,7 +20,12 @@ pub(crate) const SHORT: usize = 1024;
 
 /// Each driver's runs must be side by side.
 pub(crate) fn are_short(runs: &[Run]) -> bool {
-    runs.chunk_by(|a, b| a.driver == b.driver).all(|own| own.iter().map(|run| run.rows).sum::<usize>() <= SHORT)
+    drivers_rows(runs).all(|rows| rows <= SHORT)
+}
+
+/// How many rows each has.
+pub(crate) fn drivers_rows(runs: &[Run]) -> impl Iterator<Item = usize> {
+    runs.chunk_by(|a, b| a.driver == b.driver).map(|own| own.iter().map(|run| run.rows).sum())
 }
 
 /// How large a chunk may be, so that an attempt fits in some tens of megabytes, or about a hundred with masks.
@@ -36,6 +41,8 @@ pub struct ChunkLimit {
     pub short_runs: usize,
     /// The same for its drivers.
     pub short_drivers: usize,
+    /// The most rows of a driver who is taken a trip at a time, and of a chunk of such drivers. Both are zero if none is.
+    pub sparse_rows: [usize; 2],
     /// How many cities there are. One driver may have so many runs in a piece, since its subtotals would be no fewer.
     pub cities: usize,
     /// Whether drivers have slots by city that can be closed apart. No chunk then closes more slots than `runs`.
@@ -103,7 +110,7 @@ impl ChunkLimit {
         parts.into_iter().map(|part| (Portion::Whole, part)).collect()
     }
 
-    /// Puts each driver's runs side by side. Short drivers come last, and either kind goes by first run, which keeps reads close together.
+    /// Puts each driver's runs side by side. Short drivers come later, sparse ones last, and each kind goes by first run, which keeps reads close together.
     fn gather(&self, runs: &[Run]) -> Vec<Gathered> {
         let (mut places, mut drivers) = (HashMap::new(), Vec::<Vec<_>>::new());
         for (at, run) in runs.iter().enumerate() {
@@ -111,10 +118,17 @@ impl ChunkLimit {
             drivers.resize(drivers.len().max(place + 1), Vec::new());
             drivers[place].push((at, 0..run.rows));
         }
-        let is_short = |own: &[(usize, Range<usize>)]| own.iter().map(|(_, rows)| rows.len()).sum::<usize>() <= SHORT;
-        drivers.sort_by_cached_key(|own| is_short(own));
-        let mut was_short = false;
-        let (most_of_any, mut used) = ([self.rows, self.runs, self.drivers.unwrap_or(usize::MAX)], [0; 3]);
+        let most_of_each = [
+            [self.rows, self.runs, self.drivers.unwrap_or(usize::MAX)],
+            [self.rows, self.short_runs, self.short_drivers],
+            [self.rows.min(self.sparse_rows[1]), usize::MAX, usize::MAX],
+        ];
+        let kind = |own: &[(usize, Range<usize>)]| {
+            let rows: usize = own.iter().map(|(_, rows)| rows.len()).sum();
+            usize::from(rows <= SHORT) + usize::from((1..=self.sparse_rows[0]).contains(&rows))
+        };
+        drivers.sort_by_cached_key(|own| kind(own));
+        let (mut last_kind, mut used) = (0, [0; 3]);
         let (mut chunks, mut long) = (Vec::<Gathered>::new(), Vec::new());
         for own in drivers {
             let size = [own.iter().map(|(_, rows)| rows.len()).sum(), own.len(), 1];
@@ -123,8 +137,8 @@ impl ChunkLimit {
                 long.extend(self.pieces(&own));
                 continue;
             }
-            let is_alike = std::mem::replace(&mut was_short, is_short(&own)) == was_short;
-            let most = if was_short { [self.rows, self.short_runs, self.short_drivers] } else { most_of_any };
+            let is_alike = std::mem::replace(&mut last_kind, kind(&own)) == last_kind;
+            let most = most_of_each[last_kind];
             match chunks.last_mut().filter(|_| is_alike && (0..3).all(|i| used[i] + size[i] <= most[i])) {
                 Some((_, last)) => last.extend(own),
                 None => {
@@ -152,6 +166,10 @@ impl ChunkLimit {
         match self.drivers {
             None => self.stretch.min(2) * by_rows.max(by_runs) + by_runs,
             // A driver just beyond a limit takes three chunks, and two chunks of whole drivers are beyond one between them.
+            Some(drivers) if let [most @ (1..), in_a_chunk] = self.sparse_rows => {
+                let sparse = 2 * rows.min(runs.saturating_mul(most)).div_ceil(in_a_chunk);
+                3 * (by_rows + by_runs) + runs.min(rows / most).div_ceil(drivers) + sparse
+            }
             Some(drivers) => 3 * (by_rows + by_runs) + runs.div_ceil(drivers),
         }
     }
@@ -164,6 +182,7 @@ impl ChunkLimit {
             drivers: self.drivers.min(other.drivers),
             short_runs: self.short_runs.min(other.short_runs),
             short_drivers: self.short_drivers.min(other.short_drivers),
+            sparse_rows: [0, 1].map(|at| self.sparse_rows[at].min(other.sparse_rows[at])),
             ..self
         }
     }
@@ -172,8 +191,8 @@ impl ChunkLimit {
     /// otherwise take over three times its room.
     pub(crate) fn followed_by(self, own: Self) -> Self {
         // A run has a row at least.
-        let sizes = |Self { rows, runs, drivers, short_runs, short_drivers, .. }| {
-            [rows, runs, drivers.unwrap_or(0), short_runs, short_drivers].map(|it| it.min(self.rows))
+        let sizes = |Self { rows, runs, drivers, short_runs, short_drivers, sparse_rows, .. }| {
+            [rows, runs, drivers.unwrap_or(0), short_runs, short_drivers, sparse_rows[1]].map(|it| it.min(self.rows))
         };
         if sizes(self).into_iter().zip(sizes(own)).any(|(planned, own)| planned > 3 * own) {
             self.min(own)

@@ -365,7 +365,7 @@ impl Job {
     pub fn cost(&self) -> Cost {
         let mut cost = Cost::default();
         for round in self.plausible_rounds() {
-            let Loads { row, run, driver, .. } = round.loads_if_lacking();
+            let Loads { row, run, driver, .. } = round.pass.loads_of_any(!round.resumes()) + round.loads_of_lacking();
             cost.rounds += 1;
             cost.products_per_row += row.products;
             cost.products_per_run += (run + driver).products;

@@ -57,6 +57,7 @@ mod round;
 mod screening;
 mod select;
 mod small_cities;
+mod sparse;
 mod squares;
 mod steps;
 mod stored_products;

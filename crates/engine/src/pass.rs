@@ -71,6 +71,11 @@ impl Pass {
         self.preparation.rollup.iter().chain(self.distinct.iter().map(|(rollup, _)| rollup))
     }
 
+    /// Its first rollup, if that takes some drivers [a trip at a time](crate::sparse).
+    pub fn sparse(&self) -> Option<&Rollup> {
+        self.preparation.rollup.as_ref().filter(|rollup| rollup.sparse_rows > 0)
+    }
+
     /// Whether drivers have slots by city, and nothing is summed over several of a driver's cities.
     pub fn closes_in_parts(&self) -> bool {
         self.rollups().next().is_some() && self.rollups().all(|rollup| rollup.by_city)
@@ -146,7 +151,12 @@ impl Pass {
         recap: &[Tallies],
     ) -> Result<Summed, Halt> {
         let (rolled, mut derived) = match &trips.left {
-            Some(left) => (self.preparation.rollup.as_ref().map(|rollup| rollup.frame(trips)), left.derived.clone()),
+            Some(Left { derived, .. }) => {
+                let secret_cells = derived.iter().skip(self.preparation.lasting).cloned().collect();
+                let rolled =
+                    self.preparation.rollup.as_ref().map(|rollup| Chunk { secret_cells, ..rollup.frame(trips) });
+                (rolled, derived.clone())
+            }
             None => self.preparation.run(cx, Rows { reader, ..trips.into() }).await?,
         };
         let (rows, mut recapped) =
@@ -165,6 +175,7 @@ impl Pass {
             _ => (self.count(cx, seed, rows).await?, Shares::default()),
         };
         derived.truncate(self.preparation.lasting);
+        derived.extend(rolled.into_iter().flat_map(|it| it.secret_cells).filter(|_| self.preparation.lasting > 0));
         Ok(Summed { sums: Shares::concat([sums, counts]), left: Left { derived, kept, subtotals } })
     }
 

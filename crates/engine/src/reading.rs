@@ -78,6 +78,7 @@ impl Reading {
         {
             own.offer(short);
         }
+        Arc::get_mut(&mut reading.preparation).into_iter().for_each(Preparation::choose_sparse_rows);
         reading
     }
 

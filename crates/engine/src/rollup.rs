@@ -32,6 +32,9 @@ pub(crate) struct Rollup {
     /// What the rows of the result are.
     #[borsh(skip)]
     pub subject: Subject,
+    /// A driver with no more rows than this has a row of the result for [each of those](crate::sparse) instead.
+    #[borsh(skip)]
+    pub sparse_rows: usize,
 }
 
 impl Rollup {
@@ -40,7 +43,7 @@ impl Rollup {
         let lanes = circuit.joint(one_hots).iter().map(|lane| circuit.times(chosen, lane)).collect();
         let subject =
             Subject { format: circuit.subject.format.clone(), cells: Some((Arc::new(grouping), MAX_DRIVER_ROWS)) };
-        Self { circuit, by_city, lanes, sums, is_crossed: false, subject }
+        Self { circuit, by_city, lanes, sums, is_crossed: false, subject, sparse_rows: 0 }
     }
 
     pub fn of(mut circuit: Circuit, Subquery { filter, by_city, grouping, sums }: &Subquery) -> Self {
@@ -96,6 +99,9 @@ impl Rollup {
 
     /// The result without its sums, which takes no step.
     pub fn frame(&self, chunk: &Chunk) -> Chunk {
+        if self.is_sparse(chunk) {
+            return self.sparse_frame(chunk);
+        }
         let (drivers, lanes) = (self.drivers(chunk), self.lanes.len());
         let slots = || {
             drivers.iter().flat_map(|(runs, slots)| chunk.portion.slots(*slots).map(move |slot| (runs, *slots, slot)))
@@ -121,6 +127,9 @@ impl Rollup {
     }
 
     pub async fn run(&self, cx: &mut Context, rows: Rows<'_>) -> Result<Chunk, Halt> {
+        if self.is_sparse(rows.chunk) {
+            return self.run_sparse(cx, rows).await;
+        }
         let (chunk, drivers, sums) = (rows.chunk, self.drivers(rows.chunk), self.width());
         let is_closing = matches!(chunk.portion, Portion::Closing { .. });
         let mut columns = if is_closing { chunk.subtotals.clone() } else { self.by_run(cx, rows).await? }
@@ -204,29 +213,36 @@ async fn selections(
     let header = |run: usize| Shares::from_iter(chunk.cities.values().map(|city| city[run]));
     let compared = drivers.iter().filter(|(runs, slots)| runs.len() == *slots);
     let headers = Vec::from_iter(compared.map(|(runs, _)| Vec::from_iter(runs.clone().map(header))));
-    let products = headers.iter().map(|own| Product::cross(own.iter().map(AsRef::as_ref).collect(), Runs::Whole));
-    let same = if headers.is_empty() { Vec::new() } else { cx.multiply(&Vec::from_iter(products)).await? };
-    // Row i of each triangle says which runs, from i on, are in the city of run i.
-    let row = |runs: usize, i: usize| i * (2 * runs - i + 1) / 2..(i + 1) * (2 * runs - i) / 2;
-    let slots =
-        || headers.iter().zip(&same).flat_map(|(own, same)| (0..own.len()).map(move |slot| (own.len(), same, slot)));
-    let differs =
-        slots().map(|(runs, same, slot)| (0..slot).map(|i| Fp::ONE - same[row(runs, i).start + slot - i]).collect());
-    let firsts = products_of(cx, differs.collect()).await?;
-
-    let later = Shares::concat(slots().map(|(runs, same, slot)| &same[row(runs, slot)]));
-    let flags = vector::spread(&firsts, &Vec::from_iter(slots().map(|(runs, _, slot)| runs - slot)));
-    let taken = if later.is_empty() { later } else { cx.times(&later, &Shares::from(flags)).await? };
-    let mut taken = taken.iter().copied();
-    let driver = |(runs, slots): &&(Range<usize>, usize)| {
-        if runs.len() > *slots {
-            return chunk.cities.values().map(|city| city[runs.clone()].into()).collect();
-        }
-        (0..*slots)
-            .map(|slot| std::iter::repeat_n(Fp::ZERO, slot).chain(taken.by_ref().take(slots - slot)).collect())
-            .collect()
+    let mut taken = first_of_each(cx, &headers).await?.into_iter();
+    let driver = |(runs, slots): &&(Range<usize>, usize)| match runs.len() > *slots {
+        true => chunk.cities.values().map(|city| city[runs.clone()].into()).collect(),
+        false => taken.next().expect("each was compared"),
     };
     Ok(drivers.iter().map(driver).collect())
+}
+
+/// Given some lists of vectors that are one-hot or zero: for each vector, which of its list it takes. The first of each kind takes all
+/// of that kind, and the others none.
+pub(crate) async fn first_of_each(cx: &mut Context, lists: &[Vec<Shares>]) -> Result<Vec<Vec<Shares>>, Halt> {
+    let products = lists.iter().map(|own| Product::cross(own.iter().map(AsRef::as_ref).collect(), Runs::Whole));
+    let same = if lists.is_empty() { Vec::new() } else { cx.multiply(&Vec::from_iter(products)).await? };
+    // Row i of each triangle says which vectors, from i on, are like vector i.
+    let row = |len: usize, i: usize| i * (2 * len - i + 1) / 2..(i + 1) * (2 * len - i) / 2;
+    let slots =
+        || lists.iter().zip(&same).flat_map(|(own, same)| (0..own.len()).map(move |slot| (own.len(), same, slot)));
+    let differs =
+        slots().map(|(len, same, slot)| (0..slot).map(|i| Fp::ONE - same[row(len, i).start + slot - i]).collect());
+    let firsts = products_of(cx, differs.collect()).await?;
+
+    let later = Shares::concat(slots().map(|(len, same, slot)| &same[row(len, slot)]));
+    let flags = vector::spread(&firsts, &Vec::from_iter(slots().map(|(len, _, slot)| len - slot)));
+    let taken = if later.is_empty() { later } else { cx.times(&later, &Shares::from(flags)).await? };
+    let mut taken = taken.iter().copied();
+    let list = |len: usize| {
+        let slot = |slot| std::iter::repeat_n(Fp::ZERO, slot).chain(taken.by_ref().take(len - slot)).collect();
+        (0..len).map(slot).collect()
+    };
+    Ok(lists.iter().map(Vec::len).map(list).collect())
 }
 
 /// The product of each list, by halving them all at once.

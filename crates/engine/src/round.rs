@@ -43,7 +43,9 @@ pub struct Round {
     /// The circuits of the earlier rounds, for a chunk that has lost what they kept.
     recap: OnceLock<Vec<Tallies>>,
     loads: OnceLock<Loads>,
-    loads_afresh: OnceLock<Loads>,
+    sparse_loads: OnceLock<Option<Loads>>,
+    /// Of other drivers, and of sparse ones.
+    loads_afresh: [OnceLock<Loads>; 2],
     pub(crate) suits_crew_only: OnceLock<bool>,
     /// A pass with the same sums, for a chunk that has stored products on every row. Planning need not work it out.
     shortcut: LazyLock<Option<Pass>, Box<dyn FnOnce() -> Option<Pass> + Send>>,
@@ -73,7 +75,8 @@ impl Round {
             of_study,
             recap,
             loads,
-            loads_afresh: OnceLock::new(),
+            sparse_loads: OnceLock::new(),
+            loads_afresh: Default::default(),
             suits_crew_only: OnceLock::new(),
             shortcut: LazyLock::new(Box::new(|| None)),
             derived_sets,
@@ -128,7 +131,7 @@ impl Round {
         // After a screening the real circuit depends on which atoms are fat, and must not be hopeless whichever are.
         let room = if self.progress.fat.is_empty() { MOST_GATES } else { MOST_GATES / 4 };
         too_large("products or more to make on a row", gates.unwrap_or(0), room)?;
-        let Loads { row, run, driver, .. } = self.loads_if_lacking();
+        let Loads { row, run, driver, .. } = self.loads() + self.loads_of_lacking();
         too_large("sums to take in one round", self.sums(), MAX_SUMS)?;
         too_large("sums to keep for its audit", self.kept(), 4 * MAX_SUMS)?;
         let most = if row.masks > 0.0 { MOST_GATES } else { MAX_GATES };
@@ -157,7 +160,7 @@ impl Round {
     /// About how many masks a chunk with these runs spends, and no fewer unless it has lost what the round before left.
     pub fn masks_of(&self, runs: &[Run]) -> usize {
         let Loads { row, run, driver } =
-            if are_short(runs) { self.loads() } else { self.pass.loads(!self.resumes(), false) };
+            if are_short(runs) { self.loads_of(runs) } else { self.pass.loads(!self.resumes(), false) };
         let (rows, drivers) =
             (runs.iter().map(|run| run.rows).sum(), runs.chunk_by(|a, b| a.driver == b.driver).count());
         let parts = [(row, rows), (run, runs.len()), (driver, drivers)];
@@ -213,13 +216,18 @@ impl Round {
 
     /// About how many bytes an attempt at a chunk of these runs holds.
     pub fn memory(&self, runs: &[Run]) -> usize {
-        self.memory_under(self.loads(), runs)
+        self.memory_under(self.loads_of(runs), runs)
     }
 
     /// The same for a chunk that lacks what the round before left, and so prepares its rows and goes through the earlier rounds again.
     pub fn memory_afresh(&self, runs: &[Run]) -> usize {
-        let afresh = || self.earlier().fold(self.pass.loads(true, true), |loads, round| loads + round.loads());
-        self.memory_under(*self.loads_afresh.get_or_init(afresh), runs)
+        let is_sparse = self.are_sparse(runs);
+        let afresh = || {
+            let first =
+                self.pass.sparse_loads(true).filter(|_| is_sparse).unwrap_or_else(|| self.pass.loads(true, true));
+            self.earlier().fold(first, |loads, round| loads + round.loads_of(runs))
+        };
+        self.memory_under(*self.loads_afresh[usize::from(is_sparse)].get_or_init(afresh), runs)
     }
 
     fn memory_under(&self, Loads { row, run, driver }: Loads, runs: &[Run]) -> usize {
@@ -254,7 +262,9 @@ impl Round {
         let limit = self.loads().limit(self.job.plan().sums_by_driver(), self.job.format.schema().cities().len());
         let rows = limit.rows.min(MOST_SLICES * self.pass.derived().most_rows());
         let stretch = if let Home::Audit(_) = self.home { STRETCH } else { 1 };
-        ChunkLimit { rows, closes_in_parts: self.pass.closes_in_parts(), stretch, ..limit }
+        let sparse = self.pass.sparse().zip(self.sparse_loads());
+        let sparse_rows = sparse.map_or([0; 2], |(rollup, loads)| [rollup.sparse_rows, loads.most_sparse_rows()]);
+        ChunkLimit { rows, sparse_rows, closes_in_parts: self.pass.closes_in_parts(), stretch, ..limit }
     }
 
     /// Whether it goes on from what the round before left.
@@ -266,10 +276,22 @@ impl Round {
         *self.loads.get_or_init(|| self.pass.loads(!self.resumes(), true))
     }
 
-    /// The same, if no row has its derived columns.
-    pub(crate) fn loads_if_lacking(&self) -> Loads {
+    fn sparse_loads(&self) -> Option<Loads> {
+        *self.sparse_loads.get_or_init(|| self.pass.sparse_loads(!self.resumes()))
+    }
+
+    fn are_sparse(&self, runs: &[Run]) -> bool {
+        self.pass.sparse().is_some_and(|rollup| rollup.are_sparse(runs))
+    }
+
+    fn loads_of(&self, runs: &[Run]) -> Loads {
+        self.sparse_loads().filter(|_| self.are_sparse(runs)).unwrap_or_else(|| self.loads())
+    }
+
+    /// What it takes besides, if no row has its derived columns.
+    pub(crate) fn loads_of_lacking(&self) -> Loads {
         let row = self.derived_circuit(self.resumes()).map(|circuit| circuit.load).unwrap_or_default();
-        self.loads() + Loads { row, ..Loads::default() }
+        Loads { row, ..Loads::default() }
     }
 
     /// The columns of a trip's own, and the cities, that it may read of a chunk, which `has_before` what the last round made of it or not.

@@ -302,6 +302,7 @@ mod sizes {
                     drivers,
                     short_runs: most_runs + count % 4,
                     short_drivers: most_drivers + length % 4,
+                    sparse_rows: [[0; 2], [5 * cities, 1 + count]][rows % 2],
                     cities,
                     closes_in_parts,
                     stretch: 1,

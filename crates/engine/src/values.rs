@@ -191,6 +191,10 @@ impl<'a> Values<'a> {
             Source::One => vec![Fp::ONE; chunk.rows()].into(),
             Source::Derived(column) => Column::Borrowed(&derived[column]),
             Source::Kept(column) => Column::Borrowed(&kept[column]),
+            Source::Cells(set) if !chunk.secret_cells.is_empty() => {
+                let cells = chunk.secret_cells.iter().zip(&self.circuit.cell_sets[set]).filter(|(_, is_in)| **is_in);
+                Shares::sum(&Vec::from_iter(cells.map(|(cell, _)| &cell[..]))).into_vec().into()
+            }
             Source::Cells(set) => chunk.cells.iter().map(|&cell| Fp::from(self.circuit.cell_sets[set][cell])).collect(),
             Source::Cities(set) => self.spread(&self.made.in_sets[set]).into(),
             Source::New | Source::NewAfter(_) => {

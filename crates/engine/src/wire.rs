@@ -21,7 +21,7 @@ pub(crate) enum Source {
     One,
     /// A column that was worked out before the first round's tallies.
     Derived(usize),
-    /// 1 if the row stands for a cell in one of the circuit's sets. That is public.
+    /// 1 if the row stands for a cell in one of the circuit's sets.
     Cells(usize),
     /// A column that the round before left.
     Kept(usize),

@@ -63,6 +63,8 @@ fn tables_hold_little_more_than_they_declare() {
         "SELECT median(base_pay_cents * 1000 // distance_m) FROM trips",
         "SELECT city, count(DISTINCT driver_id) FROM trips GROUP BY 1",
         "SELECT median(pay) FROM (SELECT sum(base_pay_cents) AS pay FROM trips GROUP BY driver_id)",
+        "SELECT week, median(pay) FROM (SELECT date_trunc('week', started_at) AS week, 60 * sum(tip_cents) // sum(duration_s) AS pay \
+         FROM trips WHERE year(started_at) = 2024 GROUP BY driver_id, week) GROUP BY week",
     ];
     check(0, tables.map(sql));
 }

@@ -87,6 +87,7 @@ impl SummaryCircuit {
             drivers: None,
             short_runs: runs,
             short_drivers: runs,
+            sparse_rows: [0; 2],
             cities,
             closes_in_parts: false,
             stretch: 1,

@@ -15,6 +15,8 @@ fn products_and_bytes_are_estimated_within_a_factor_of_two() {
         "SELECT city, count(DISTINCT driver_id) FROM trips GROUP BY city",
         "SELECT count(*) FROM trips WHERE tip_cents > base_pay_cents",
         "SELECT median(pay) FROM (SELECT sum(tip_cents) * 3600 // sum(duration_s) AS pay FROM trips GROUP BY driver_id)",
+        "SELECT week, median(pay) FROM (SELECT date_trunc('week', started_at) AS week, 3600 * sum(tip_cents) // sum(duration_s) AS pay \
+         FROM trips WHERE year(started_at) = 2025 GROUP BY driver_id, week) GROUP BY week",
     ];
     let formula = "base_pay_cents ~ distance_m | city".to_owned();
     let clustered = Question::Regression { formula, filter: None, errors: StandardErrors::Cluster };

@@ -25,6 +25,7 @@ mod robust;
 mod rounding;
 mod secrecy;
 mod small_cities;
+mod sparse;
 mod statistics;
 mod studies;
 mod study_histories;

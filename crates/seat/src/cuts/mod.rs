@@ -275,6 +275,7 @@ mod tests {
                     drivers: None,
                     short_runs: runs,
                     short_drivers: runs,
+                    sparse_rows: [0; 2],
                     cities: 1,
                     closes_in_parts: false,
                     stretch: 1,
