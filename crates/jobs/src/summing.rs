@@ -227,6 +227,9 @@ impl Summing {
     async fn sum(&self, index: usize) {
         let mut front = self.front.subscribe();
         let work = async {
+            while !self.post.work.node.tap.lets_sum(index) {
+                sleep(BREATH).await;
+            }
             if !self.has_rows(index).await {
                 self.chunks[index].handed_over().await;
             }

@@ -49,6 +49,11 @@ pub trait Tap: Send + Sync {
         true
     }
 
+    /// Whether the node works towards a job's chunk of some number yet.
+    fn lets_sum(&self, _chunk: usize) -> bool {
+        true
+    }
+
     /// Whether a message is sent.
     fn lets_out(&self, _to: &PublicKey, _message: &Message) -> bool {
         true

@@ -29,7 +29,13 @@ impl Hold {
         self.0.iter().for_each(|file| fs::write(file, round.to_string()).unwrap());
     }
 
+    /// No round then sums a chunk from this one on.
+    pub fn stop_at_chunk(&self, chunk: u32) {
+        self.0.iter().for_each(|file| fs::write(file.with_file_name("lab-held-chunk"), chunk.to_string()).unwrap());
+    }
+
     pub fn release(&self) {
+        self.stop_at_chunk(u32::MAX);
         self.move_to(u32::MAX);
     }
 }

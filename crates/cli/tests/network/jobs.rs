@@ -148,12 +148,16 @@ fn with_long_drivers(options: &str) -> (Cooperative, &'static str, Value) {
 #[test]
 fn a_long_drivers_pieces_are_summed_again_by_a_committee_that_takes_over_among_them() {
     let (network, sql, expected) = with_long_drivers("--nodes 6 --council 4 --epoch 10s --grace 10s");
-    eventually("a partial sum has ended inside a driver", || {
-        assert_eq!(network.run(&["query", sql, "--timeout", "600s"]).ok().last().unwrap()["rows"], expected);
-        let is_inside =
-            |it: &Value| !it["carried"].as_u64().unwrap().is_multiple_of(it["chunks"].as_u64().unwrap() / 2);
-        logged(&network, 0..6, "summing a round").iter().any(is_inside)
+    let hold = Hold::at(0, &network);
+    hold.stop_at_chunk(1);
+    let job = network.run(&["query", sql, "--detach"]).ok()[0]["job"].as_str().unwrap().to_owned();
+    eventually("a committee has taken over after the first of a driver's pieces", || {
+        logged(&network, 0..6, "summing a round")
+            .iter()
+            .any(|it| it["carried"] == 1 && it["chunks"].as_u64() >= Some(6))
     });
+    hold.release();
+    assert_eq!(network.run(&["result", &job, "--timeout", "600s"]).ok().last().unwrap()["rows"], expected);
 }
 
 #[test]
