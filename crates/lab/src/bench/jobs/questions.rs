@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use anyhow::{Context, ensure};
-use chrono::Datelike;
+use chrono::{Datelike, Weekday};
 use ledgerline_query::{Schema, Trip};
 use ledgerline_sharing::Prg;
 use serde_json::{Value, json};
@@ -76,6 +76,8 @@ pub enum Kind {
     CityMedianByMonth,
     /// How many trips there are by city and service, and with `FILTER` how many were tipped.
     TippedTable,
+    /// The median driver's hourly pay in each week of a year.
+    DriverWeek,
 }
 
 impl fmt::Display for Kind {
@@ -122,6 +124,11 @@ impl Kind {
             Self::RobustRegression => ["regress", ROBUST_FORMULA, "--se=hc1"].map(Into::into).into(),
             Self::DriverMedian | Self::DatedDriverMedian => of_drivers("median(net)"),
             Self::DriverFloor => of_drivers(&format!("median(net), sum(CASE WHEN net < {FLOOR} THEN 1 ELSE 0 END)")),
+            Self::DriverWeek => {
+                let week = "date_trunc('week', started_at) AS week";
+                let drivers = format!("SELECT {week}, {NET_PAY} AS net FROM trips{filter} GROUP BY driver_id, week");
+                query(format!("SELECT week, median(net) FROM ({drivers}) GROUP BY week"))
+            }
             Self::FloorCount => {
                 let is_under = format!("18 * {TRIP_NET} < 5 * {FLOOR} * (duration_s + wait_s)");
                 by("city", &format!("sum(CASE WHEN {is_under} THEN 1 ELSE 0 END)"))
@@ -183,6 +190,9 @@ impl Kind {
                 let sql = format!("city = '{city}' AND started_at >= '2025-01-01' AND started_at < '2026-01-01'");
                 (Some(sql), Box::new(move |trip| trip.city == city && trip.started_at.local().year() == 2025))
             }
+            Self::DriverWeek => {
+                (Some("year(started_at) = 2025".into()), Box::new(|trip| trip.started_at.local().year() == 2025))
+            }
             Self::CityMedianByMonth => {
                 let city = schema.cities()[0].clone();
                 (Some(format!("city = '{city}'")), Box::new(move |trip| trip.city == city))
@@ -214,14 +224,19 @@ impl Asked {
             )
         };
         let by_city = |column, value| by(|trip| &trip.city, &[column], value);
+        let city = |trip: &Trip| trip.city.clone();
         match self.kind {
             Kind::Regression | Kind::FilteredRegression | Kind::DatedRegression => {
                 check_fit(done, selected().map(|row| row.1))
             }
             Kind::RobustRegression => check_robust(done, selected().map(|row| row.1)),
             Kind::ClusteredRegression => check_clustered(done, selected()),
-            Kind::DriverMedian | Kind::DatedDriverMedian => check_table(done, &[MEDIAN], drivers_pay(selected())),
-            Kind::DriverFloor => check_table(done, &[MEDIAN, Under(FLOOR)], drivers_pay(selected())),
+            Kind::DriverMedian | Kind::DatedDriverMedian => check_table(done, &[MEDIAN], drivers_pay(selected(), city)),
+            Kind::DriverFloor => check_table(done, &[MEDIAN, Under(FLOOR)], drivers_pay(selected(), city)),
+            Kind::DriverWeek => {
+                let week = |trip: &Trip| trip.started_at.local().date().week(Weekday::Mon).first_day().to_string();
+                check_table(done, &[MEDIAN], drivers_pay(selected(), week))
+            }
             Kind::ComparisonCount => {
                 ensure!(done["rows"] == json!([[selected().count()]]), "the counts differ");
                 Ok(())
@@ -280,9 +295,12 @@ fn net_pay(trips: &[&Trip]) -> i64 {
     3600 * thousandths / (1000 * seconds)
 }
 
-/// Each driver's net pay, in each city.
-fn drivers_pay<'a>(trips: impl Iterator<Item = (usize, &'a Trip)>) -> impl Iterator<Item = (usize, [&'a str; 1], i64)> {
+/// Each driver's net pay, for each value of a key.
+fn drivers_pay<'a>(
+    trips: impl Iterator<Item = (usize, &'a Trip)>,
+    key: fn(&Trip) -> String,
+) -> impl Iterator<Item = (usize, [String; 1], i64)> {
     let mut groups = BTreeMap::<_, Vec<_>>::new();
-    trips.for_each(|(driver, trip)| groups.entry((driver, &trip.city[..])).or_default().push(trip));
-    groups.into_iter().map(|((driver, city), trips)| (driver, [city], net_pay(&trips)))
+    trips.for_each(|(driver, trip)| groups.entry((driver, key(trip))).or_default().push(trip));
+    groups.into_iter().map(|((driver, key), trips)| (driver, [key], net_pay(&trips)))
 }

@@ -100,7 +100,7 @@ pub struct Options {
     /// Only these kinds of job
     #[arg(long, value_enum, value_delimiter = ',', default_value = MAIN_JOBS)]
     only: Vec<Kind>,
-    /// Have the committee store the derived columns and the summary that those jobs read, before the links are capped
+    /// Have the committee store the derived columns, running figures and summary that those jobs read, before the links are capped
     // Off by default, since one set of ratios takes each core minutes at the reference. Turn it on to time what every job but a
     // pool's first would wait. See journal/timing-comparisons.md.
     #[arg(long)]
@@ -199,6 +199,9 @@ impl Options {
         eprintln!("The nodes were busy for {:.0} s more", settling.seconds);
         if let Some(derived) = run.committee.partition()?.get("derived") {
             eprintln!("Batches with derived columns: {derived}");
+        }
+        if let Some(figures) = run.committee.partition()?.get("figures") {
+            eprintln!("Batches with running figures: {figures}");
         }
         if let Some(summarised) = run.committee.partition()?.get("summarised") {
             eprintln!("Batches in the summary: {summarised}");
