@@ -1,5 +1,6 @@
 //! `--explain`: what a job would do, publish and cost.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::future::OptionFuture;
@@ -8,7 +9,7 @@ use ledgerline_client::{
     ArchiveRead, Client, Futile, Listed, Outlook, Refused, Sampled, Standing, UsesUp, explanation, spending,
 };
 use ledgerline_engine::{Estimate, Job, Link, Pool, Terms};
-use ledgerline_ledger::{Answer, Extent, Position, Rejection, State};
+use ledgerline_ledger::{Answer, Extent, Partition, Position, Rejection, Roster, State};
 use ledgerline_query::{Plan, Question, Refusal};
 use ledgerline_sharing::Digest;
 use serde_json::json;
@@ -52,6 +53,7 @@ pub(crate) async fn explain(
         (Outlook::of(client.network(), &current, job.plan()), UsesUp::of(client.network(), state, job.plan()));
     let futile = Futile::check(client.network(), &current, job.plan()).err().map(|why| why.to_string());
     let [unpacking, restoring] = [unpacking, restoring].map(|it| it.seconds * pace.unwrap_or(1.0));
+    let since = job.plan().implied_saved_at().map(|day| day.to_string());
     output.record(&json!({
         "event": "explained",
         "plan": lines,
@@ -76,6 +78,7 @@ pub(crate) async fn explain(
         "sampled": question.frame().and_then(|frame| Sampled::of(client.network(), &current, frame)),
         "questions": outlook,
         "futile": futile,
+        "implied_saved_at": since,
     }));
     lines.iter().for_each(|line| output.say(plain(line)));
     spending(client.network(), &current, job.plan(), true).iter().for_each(|it| output.say(it));
@@ -118,6 +121,12 @@ pub(crate) async fn explain(
             None => "on home links of 50 Mbit/s",
         },
     ));
+    if let Some(day) = since {
+        output.say(format!(
+            "A trip's date is secret, so it reads the earlier ones too. Add saved_at >= '{day}' to read and pay for only what was \
+             saved since. That leaves out no trip, unless one was saved before it began."
+        ));
+    }
     match futile {
         Some(why) => output.say(format!("\nIt would be refused now, since {why}.")),
         None => show_outlook(&outlook, output),
@@ -156,7 +165,8 @@ fn estimate(
         cores,
         link,
         stock,
-        derived: derived(state, &job),
+        derived: having(state, &job.derived_sets(), status::derived_record),
+        figured: having(state, &job.reads_figures().into_iter().collect(), status::figures_record),
         summarised: summarised(state),
     };
     let unpacking = job.estimate_unpacking(pool, packed_rows(state, extent));
@@ -164,11 +174,10 @@ fn estimate(
     Ok((job, pool, estimate, unpacking))
 }
 
-/// About what share of the saved batches have all the derived columns that a job can use.
-fn derived(state: &State, job: &Job) -> f64 {
-    let sets = job.derived_sets();
+/// About what share of the saved batches have all of some derived columns, or running figures.
+fn having<K: Ord>(state: &State, sets: &BTreeSet<K>, record: fn(&Partition, &Roster) -> BTreeMap<K, u64>) -> f64 {
     let having = state.partitions().filter_map(|partition| {
-        let held = status::derived_record(partition, state.roster());
+        let held = record(partition, state.roster());
         sets.iter().map(|set| held.get(set).copied().unwrap_or(0)).min()
     });
     let all: u64 = state.partitions().map(|partition| partition.extent.batches).sum();

@@ -13,7 +13,7 @@ use crate::circuit::Circuit;
 use crate::cost::{Load, Loads};
 use crate::pack::{spelling, unpacking};
 use crate::tally::Tally;
-use crate::{CHUNKS_OF_A_JOB, Job, PackLimit, Round};
+use crate::{CHUNKS_OF_A_JOB, Figures, Job, PackLimit, Round};
 
 /// Seconds of a member's CPU, in a committee of 22: for an element that is worked on, for a product, for what a mask takes
 /// besides its products, and for the signatures of a step.
@@ -77,6 +77,8 @@ pub struct Pool {
     pub derived: f64,
     /// The share that a summary counts.
     pub summarised: f64,
+    /// The share that has the job's [running figures](Job::reads_figures).
+    pub figured: f64,
 }
 
 /// What a job takes in all, if every cell is published and nothing fails.
@@ -290,6 +292,8 @@ impl Job {
         let mut stock = pool.stock as f64 * partitions;
         for round in self.plausible_rounds() {
             let scanned = if pool.summarised > 0.0 && round.lookup().is_some() { 1.0 - pool.summarised } else { 1.0 };
+            let figures = Some(&round).filter(|_| pool.figured > 0.0).and_then(Round::figures);
+            let scanned = if figures.is_some() { 1.0 - pool.figured } else { scanned };
             let (rows, runs) = (scanned * self.terms.rows as f64, scanned * pool.logbooks as f64);
             let each = ((rows / most_rows as f64).max(runs / most_runs as f64) / partitions).ceil().max(1.0);
             let chunks = each * partitions;
@@ -313,6 +317,7 @@ impl Job {
                 at_once,
             };
             partitions_part.add_to(&mut estimate, pool, ready);
+            figures.iter().for_each(|it| it.effort(pool).add_to(&mut estimate, pool, 0.0));
             // The home makes its masks while the partitions sum.
             let at_home = round.at_home();
             at_home.add_to(&mut estimate, pool, at_home.masks);
@@ -320,6 +325,24 @@ impl Job {
             stock -= ready;
         }
         estimate
+    }
+}
+
+impl Figures {
+    /// It goes on beside the chunks that divide, and so adds no steps to the wait.
+    fn effort(&self, pool: Pool) -> Effort {
+        let (Loads { row, run, .. }, rows) = (self.round.loads(), pool.figured * pool.logbooks as f64);
+        let committees = pool.partitions.max(1) as f64;
+        let attempts = (rows / committees / self.most_rows() as f64).ceil() * committees;
+        Effort {
+            elements: rows * (row.held + self.round.reads(true)[1].len()) as f64,
+            products: rows * (row + run).products as f64 + attempts * self.round.sums() as f64,
+            steps: attempts * self.round.steps(false) as f64,
+            attempts,
+            committees,
+            at_once: (attempts / committees).max(1.0),
+            ..Effort::default()
+        }
     }
 }
 

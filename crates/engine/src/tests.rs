@@ -386,6 +386,7 @@ mod sizes {
                 stock: 0,
                 derived: 0.0,
                 summarised: 0.0,
+                figured: 0.0,
             };
             let seconds = job.estimate(pool).bytes / (55.0 * 13.0) / 2.5e6;
             assert!(seconds <= 180.0, "its bytes alone take {seconds} s");
@@ -437,6 +438,7 @@ fn waits_on_home_links_are_estimated_within_a_factor_of_two_and_fall_with_derive
             stock,
             derived,
             summarised: 0.0,
+            figured: 0.0,
         };
         Job::new(Format::new(&schema).into(), plan, terms).unwrap().estimate(pool).seconds
     };

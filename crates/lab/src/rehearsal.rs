@@ -179,6 +179,7 @@ impl Rehearsal {
             stock: 0,
             derived: self.derived_rows as f64 / self.rows().max(1) as f64,
             summarised: 0.0,
+            figured: 0.0,
         })
     }
 

@@ -42,6 +42,7 @@ mod refusal;
 mod regression;
 mod schema;
 mod shown;
+mod since;
 mod sql;
 mod study;
 mod summary;
