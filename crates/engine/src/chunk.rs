@@ -34,7 +34,7 @@ pub struct Chunk {
     /// Whether every row came with all that the round could use.
     pub(crate) has_derived: bool,
     /// Stored columns of the headers, by city, with an element for each run.
-    pub(crate) cities: BTreeMap<usize, Shares>,
+    pub(crate) cities: Arc<BTreeMap<usize, Shares>>,
     /// If the rows stand for the cells of a grouping, which each is.
     pub(crate) cells: Vec<usize>,
     /// If that is a [secret](crate::sparse), a column for each cell instead.

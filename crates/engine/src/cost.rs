@@ -18,6 +18,8 @@ const ROW_BUDGET: usize = 6 << 20;
 const RUN_BUDGET: usize = 3 << 20;
 /// With masks an attempt has many steps, each with its signatures. It may hold 88 MB, to spread them over more rows.
 pub(crate) const BUDGET_WITH_MASKS: usize = 11 << 20;
+/// That of drivers whose trips are freed first. Five such attempts fit in the window, and so seven where crews go round.
+const BUDGET_BY_TURNS: usize = 17 << 19;
 /// Roughly what a king holds for an output while it is made: the pieces and the sums that it got, and the fold's weights.
 pub(crate) const HELD_FOR_AN_OUTPUT: usize = 9;
 /// Of that, what it holds until the proof: the result, and the pieces that it sent and got.
@@ -59,7 +61,7 @@ pub(crate) struct Load {
     pub held: usize,
     /// Of those, the ones that a chunk of short drivers does without.
     pub spared: usize,
-    /// And the ones that are [read](crate::reader) for a single step.
+    /// And the ones that are held only while a row's are not, if it is a run or a driver, and the other way round.
     pub read: usize,
     pub products: usize,
     pub masks: f64,
@@ -202,6 +204,20 @@ impl Rollup {
         self.circuit.load() + held(self.columns().len() + self.lanes.len() + self.sums.len() + HELD_FOR_A_TERM)
     }
 
+    /// The same as [`Self::loads`], where nothing else reads its rows. If what follows opens anything, they are freed before most of that.
+    fn first_loads(&self, mut after: Loads) -> Loads {
+        let cities = if self.by_city { self.subject.format.schema().cities().len() } else { 0 };
+        // Its result shares the headers.
+        after.run.held = after.run.held.saturating_sub(cities).max(after.run.spared);
+        let Loads { mut row, mut run, mut driver } = self.loads(after);
+        if after.row.masks > 0.0 {
+            row.read = row.held - KEPT_OF_AN_OUTPUT * self.circuit.gates.len();
+            let slot = if self.by_city { &mut run } else { &mut driver };
+            slot.read = slot.held_by(true) - cities - (MASK.held as f64 * slot.masks / 2.0) as usize;
+        }
+        Loads { row, run, driver }
+    }
+
     /// Its own loads, with those of what is done to its result.
     fn loads(&self, after: Loads) -> Loads {
         let (lanes, sums, row) = (self.lanes.len(), self.width(), self.row_load());
@@ -237,7 +253,7 @@ impl Pass {
     pub fn loads(&self, prepares: bool, is_short: bool) -> Loads {
         let loads = self.loads_of_prepared(prepares, is_short);
         match &self.preparation.rollup {
-            Some(rollup) if prepares => rollup.loads(loads),
+            Some(rollup) if prepares => rollup.first_loads(loads),
             Some(rollup) => Loads { run: loads.row * rollup.lanes.len() + loads.run, ..Loads::default() },
             None => loads,
         }
@@ -324,8 +340,10 @@ impl Loads {
     }
 
     pub fn limit(self, by_driver: bool, cities: usize) -> ChunkLimit {
+        let takes_turns = by_driver && self.row.read > 0;
+        let with_masks = if takes_turns { BUDGET_BY_TURNS } else { BUDGET_WITH_MASKS };
         let fit = |load: Load, budget, is_short| {
-            ((if load.masks > 0.0 { BUDGET_WITH_MASKS } else { budget }) / load.held_by(is_short).max(1)).max(1)
+            ((if load.masks > 0.0 { with_masks } else { budget }) / load.held_by(is_short).max(1)).max(1)
         };
         ChunkLimit {
             rows: fit(self.row, ROW_BUDGET, false),

@@ -133,7 +133,9 @@ impl Pass {
         match (&self.preparation.rollup, trips.portion, &trips.left) {
             // All else is done to the driver's sums, and so by the closing chunk.
             (Some(_), Portion::Piece { .. }, Some(left)) => Ok(nothing(left.subtotals.clone())),
-            (Some(rollup), Portion::Piece { .. }, None) => Ok(nothing(rollup.subtotals(cx, trips.into()).await?)),
+            (Some(rollup), Portion::Piece { .. }, None) => {
+                Ok(nothing(rollup.subtotals(cx, Rows { reader, ..trips.into() }).await?))
+            }
             // The pieces have done all that is done to trips.
             (None, Portion::Closing { .. }, _) => {
                 let sums = Shares::concat([Shares::zeros(self.tallies.len), self.count(cx, seed, trips.into()).await?]);

@@ -114,7 +114,9 @@ impl Rollup {
             };
             (city, slots().map(own).collect())
         };
-        let (cities, rows) = (chunk.cities.iter().filter(|_| self.by_city).map(city).collect(), runs.len() * lanes);
+        let (cities, rows) = (chunk.cities.iter().filter(|_| self.by_city).map(city), runs.len() * lanes);
+        let is_alike = self.by_city && runs.len() == chunk.runs.len();
+        let cities = if is_alike { chunk.cities.clone() } else { Arc::new(cities.collect()) };
         let columns = BTreeMap::from([(PRESENT, Shares::constant(Fp::ONE, rows))]);
         Chunk {
             runs,
@@ -162,10 +164,14 @@ impl Rollup {
         Ok(Shares::concat(by_run.chunks(own).flat_map(|column| [&earlier[..], column, &later[..]])))
     }
 
+    /// Runs its circuit. A driver's rows lie all over, so every column is read once, and not for each step.
+    pub async fn values<'a>(&'a self, cx: &mut Context, rows: Rows<'a>) -> Result<Values<'a>, Halt> {
+        Values::holding(cx, &self.circuit, (rows, self.columns()), &mut Masks::from_stock(cx, None)).await
+    }
+
     /// Each sum of each lane: for each run if the city is a key, and otherwise for each driver.
     async fn by_run(&self, cx: &mut Context, rows: Rows<'_>) -> Result<Shares, Halt> {
-        let (values, chunk) =
-            (Values::new(cx, &self.circuit, rows, &mut Masks::from_stock(cx, None)).await?, rows.chunk);
+        let (values, chunk) = (self.values(cx, rows).await?, rows.chunk);
         let together = chunk.runs.chunk_by(|a, b| !self.by_city && a.driver == b.driver);
         let lengths = Vec::from_iter(together.map(|runs| runs.iter().map(|run| run.rows).sum()));
         let (lanes, sums) = (values.wires(&self.lanes), values.wires(&self.sums));

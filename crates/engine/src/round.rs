@@ -234,9 +234,9 @@ impl Round {
         let rows: usize = runs.iter().map(|run| run.rows).sum();
         let drivers = runs.chunk_by(|one, next| one.driver == next.driver).count();
         let sums = self.sums() * crate::cost::HELD_FOR_AN_OUTPUT;
-        // No step reads both trips and headers.
-        let never_at_once = (rows * row.read).min(runs.len() * run.read);
-        let [run, driver] = [run, driver].map(|load| load.held_by(are_short(runs)));
+        let [[run, of_a_run], [driver, of_a_driver]] =
+            [run, driver].map(|load| [load.held_by(are_short(runs)), load.read.min(load.held_by(are_short(runs)))]);
+        let never_at_once = (rows * row.read).min(runs.len() * of_a_run + drivers * of_a_driver);
         (rows * row.held + runs.len() * run + drivers * driver + sums - never_at_once) * size_of::<u64>()
     }
 
@@ -330,9 +330,10 @@ impl Round {
         let (pass, recap) = (self.pass_over(has_derived), left.is_none().then(|| self.recap()));
         let [mut columns, mut cities] = pass.reads(recap);
         let lacking = self.pass.lacking(&columns, lacking, &mut column)?;
-        if pass.reads_late() && rows > 0 {
+        // A rollup reads the trips itself, and lets go of them once they are summed.
+        if (pass.reads_late() || pass.preparation.rollup.is_some()) && rows > 0 {
             columns.retain(|&at| lacking.is_some() && self.job.format.derived().get(at).is_some());
-            cities.clear();
+            cities.retain(|_| !pass.reads_late());
         }
         let load = |all: BTreeSet<usize>, read: &mut dyn FnMut(usize) -> Result<Shares, E>| {
             all.into_iter().map(|at| Ok((at, read(at)?))).collect::<Result<_, E>>()
@@ -347,7 +348,7 @@ impl Round {
             } else {
                 load(columns, &mut column)?
             },
-            cities: load(cities, &mut city)?,
+            cities: load(cities, &mut city)?.into(),
             left,
             ..Chunk::default()
         };

@@ -6,7 +6,6 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use ledgerline_committee::gadget::Masks;
 use ledgerline_committee::{Context, Halt};
 use ledgerline_query::PRESENT;
 use ledgerline_sharing::{Field, Fp, Product, Runs, Shares};
@@ -15,7 +14,7 @@ use crate::cost::{BUDGET_WITH_MASKS, HELD_FOR_A_TERM, HELD_FOR_AN_OUTPUT, Load, 
 use crate::gather::{SHORT, drivers_rows};
 use crate::prepare::Preparation;
 use crate::rollup::{Rollup, first_of_each};
-use crate::values::{Rows, Values};
+use crate::values::Rows;
 use crate::{Chunk, Portion, Run};
 
 /// If only drivers with fewer rows would gain, none is given chunks of another kind.
@@ -71,7 +70,7 @@ impl Rollup {
     }
 
     pub async fn run_sparse(&self, cx: &mut Context, rows: Rows<'_>) -> Result<Chunk, Halt> {
-        let values = Values::new(cx, &self.circuit, rows, &mut Masks::from_stock(cx, None)).await?;
+        let values = self.values(cx, rows).await?;
         let (mut lanes, sums) = (values.columns(&self.lanes)?, values.columns(&self.sums)?);
         drop(values);
         let ends = drivers_rows(&rows.chunk.runs).scan(0, |end, rows| Some(std::mem::replace(end, *end + rows)..*end));

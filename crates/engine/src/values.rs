@@ -1,7 +1,7 @@
 //! A circuit on a chunk's shares, a layer a step. Nothing is opened here but values under fresh masks.
 
 use std::borrow::Cow;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use ledgerline_committee::gadget::{Masks, Subtraction};
@@ -44,6 +44,8 @@ pub(crate) struct Values<'a> {
 struct Made {
     /// For each of the circuit's sets, whether each run's city is in it.
     in_sets: Vec<Shares>,
+    /// Stored columns that the chunk does not hold, and these values do.
+    held: BTreeMap<usize, Shares>,
     gates: Vec<Shares>,
     opened: BTreeMap<usize, Opened>,
 }
@@ -72,6 +74,16 @@ impl Opened {
 impl<'a> Values<'a> {
     /// Runs the circuit. Masks that are lacking are made first, all at once.
     pub async fn new(cx: &mut Context, circuit: &'a Circuit, rows: Rows<'a>, masks: &mut Masks) -> Result<Self, Halt> {
+        Self::holding(cx, circuit, (rows, BTreeSet::new()), masks).await
+    }
+
+    /// The same, with some stored columns read first, and held for as long as these values are.
+    pub async fn holding(
+        cx: &mut Context,
+        circuit: &'a Circuit,
+        (rows, columns): (Rows<'a>, BTreeSet<usize>),
+        masks: &mut Masks,
+    ) -> Result<Self, Halt> {
         let mut values = Self {
             rows,
             circuit,
@@ -79,10 +91,14 @@ impl<'a> Values<'a> {
             made: Arc::default(),
             read: Fetched::default(),
         };
-        let with_cities = values.reading(&values.wanted([], &circuit.city_sets))?;
-        let in_sets = with_cities.cities(&circuit.city_sets).into_iter().map(|set| set.into_owned().into()).collect();
-        drop(with_cities);
-        *values.made() = Made { in_sets, gates: vec![Shares::default(); circuit.gates.len()], opened: BTreeMap::new() };
+        let wires = Vec::from_iter(columns.iter().map(|&column| Wire::of(Source::Stored(column))));
+        let mut first = values.reading(&values.wanted(&wires, &circuit.city_sets))?;
+        let in_sets = first.cities(&circuit.city_sets).into_iter().map(|set| set.into_owned().into()).collect();
+        let held =
+            columns.into_iter().zip(&wires).filter_map(|(at, wire)| Some((at, first.read.of_trips.remove(wire)?)));
+        let (held, gates) = (held.collect(), vec![Shares::default(); circuit.gates.len()]);
+        drop(first);
+        *values.made() = Made { in_sets, held, gates, opened: BTreeMap::new() };
         masks.top_up(cx, circuit.masks(rows.chunk.rows())).await?;
         let mut layers = BTreeMap::<_, [Vec<usize>; 2]>::new();
         circuit.gates.iter().enumerate().for_each(|(at, gate)| layers.entry(gate.layer).or_default()[0].push(at));
@@ -97,14 +113,18 @@ impl<'a> Values<'a> {
         Arc::get_mut(&mut self.made).expect("what is read for a step is dropped within it")
     }
 
+    fn held(&self, column: usize) -> Option<&Shares> {
+        self.rows.chunk.columns.get(&column).or_else(|| self.made.held.get(&column))
+    }
+
     /// What the chunk does not hold of some wires and some sets of cities.
     pub fn wanted<'w>(
         &self,
         wires: impl IntoIterator<Item = &'w Wire>,
         sets: impl IntoIterator<Item = &'w Vec<usize>>,
     ) -> Wanted {
-        let (Chunk { columns, cities, .. }, mut wanted) = (self.rows.chunk, Wanted::default());
-        let unheld = |source: Source| source.column().filter(|column| !columns.contains_key(column));
+        let (cities, mut wanted) = (&self.rows.chunk.cities, Wanted::default());
+        let unheld = |source: Source| source.column().filter(|&column| self.held(column).is_none());
         for wire in wires {
             let term =
                 |(source, weight)| Some((unheld(source).filter(|_| matches!(source, Source::Stored(_)))?, weight));
@@ -181,9 +201,8 @@ impl<'a> Values<'a> {
         if let Some(read) = self.read.of_trips.get(wire) {
             return Column::Borrowed(read);
         }
-        let stored = |column| {
-            chunk.columns.get(&column).unwrap_or_else(|| &self.read.of_trips[&Wire::of(Source::Stored(column))])
-        };
+        let stored =
+            |column| self.held(column).unwrap_or_else(|| &self.read.of_trips[&Wire::of(Source::Stored(column))]);
         let source = |source| match source {
             Source::Stored(column) => Column::Borrowed(stored(column)),
             Source::Gate(gate) => Column::Borrowed(&self.made.gates[gate]),
