@@ -6,6 +6,7 @@ use std::sync::Arc;
 use ledgerline_sharing::{Digest, Shares};
 
 use crate::Portion;
+use crate::figures::Carried;
 use crate::gather::are_short;
 
 /// Consecutive rows of one logbook. A logbook, and a driver, may have any number of runs.
@@ -44,6 +45,8 @@ pub struct Chunk {
     pub(crate) portion: Portion,
     /// In a closing chunk, the total of its pieces' subtotals.
     pub(crate) subtotals: Shares,
+    /// If each run stands for a running figure, what that has besides.
+    pub(crate) carried: Option<Carried>,
 }
 
 /// One member's shares of what a round makes of a chunk.

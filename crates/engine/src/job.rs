@@ -7,13 +7,14 @@ use std::sync::{Arc, OnceLock};
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_query::budget::{FOR_CIRCUITS, metered};
 use ledgerline_query::{
-    Analysis, Class, Expr, Filter, Format, Measure, Op, Outputs, PageKind, Plan, Rate, Refusal, Regression, SecondPass,
+    Analysis, Class, Expr, Filter, Format, Measure, Op, Outputs, PageKind, Plan, Refusal, Regression, SecondPass,
     Table, cell_bytes,
 };
 use ledgerline_sharing::{Digest, Shares};
 
 use crate::circuit::Subject;
 use crate::cost::Loads;
+use crate::figures::OnFigures;
 use crate::gain::GainRound;
 use crate::limits::{MAX_SUMS, ROOM_BYTES, check_kept, too_large};
 use crate::linking::Linking;
@@ -109,7 +110,7 @@ pub struct Job {
     /// If it is a study, the jobs that all its rounds are those of.
     pub(crate) study: Option<Arc<StudyJob>>,
     limit: Arc<OnceLock<ChunkLimit>>,
-    on_figures: Arc<OnceLock<Option<(Rate, Job)>>>,
+    on_figures: Arc<OnceLock<Option<Arc<OnFigures>>>>,
     pub(crate) terms: Terms,
 }
 
@@ -187,9 +188,9 @@ impl Job {
         Self { query: Some(query.into()), whole: None, limit, on_figures, ..self.clone() }
     }
 
-    /// The same job on [figures](crate::figures), if there is one, with their rate.
-    pub(crate) fn on_figures(&self) -> Option<&(Rate, Self)> {
-        self.on_figures.get_or_init(|| self.find_figures()).as_ref()
+    /// The same job on [figures](crate::figures), if there is one.
+    pub(crate) fn on_figures(&self) -> Option<&Arc<OnFigures>> {
+        self.on_figures.get_or_init(|| self.find_figures().map(Arc::new)).as_ref()
     }
 
     pub(crate) fn checked(
@@ -320,7 +321,7 @@ impl Job {
         }
     }
 
-    fn trips(&self) -> Subject {
+    pub(crate) fn trips(&self) -> Subject {
         Subject { format: self.format.clone(), cells: None }
     }
 

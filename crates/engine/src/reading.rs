@@ -65,21 +65,26 @@ pub(crate) fn fits(bounds: Bounds) -> bool {
 impl Reading {
     /// `clamps` says whether the quotients that it ranks are [clamped](crate::clamp).
     pub fn new(trips: Subject, table: &Table, rows: u64, clamps: bool) -> Self {
-        let read = |is_short| {
+        let for_short = || {
             let mut preparation = Preparation::new(trips.clone(), table.subquery.as_ref());
-            preparation.circuit.is_short = is_short;
+            preparation.circuit.is_short = true;
             Self::by(preparation, table, rows, clamps)
         };
-        let mut reading = read(false);
+        let mut reading = Self::for_any_driver(trips.clone(), table, rows, clamps);
         if table.subquery.is_some()
             && let Some(own) = Arc::get_mut(&mut reading.preparation)
             && own.circuit.gates.len() <= WORTH_TWO
-            && let Some(short) = Arc::into_inner(read(true).preparation)
+            && let Some(short) = Arc::into_inner(for_short().preparation)
         {
             own.offer(short);
         }
         Arc::get_mut(&mut reading.preparation).into_iter().for_each(Preparation::choose_sparse_rows);
         reading
+    }
+
+    /// The same, with one circuit for every driver.
+    pub fn for_any_driver(trips: Subject, table: &Table, rows: u64, clamps: bool) -> Self {
+        Self::by(Preparation::new(trips, table.subquery.as_ref()), table, rows, clamps)
     }
 
     /// The same reading for rows that all have their derived columns, if its tallies are the same.

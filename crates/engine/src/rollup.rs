@@ -137,7 +137,9 @@ impl Rollup {
         let mut columns = if is_closing { chunk.subtotals.clone() } else { self.by_run(cx, rows).await? }
             .pieces(self.lanes.len() * sums);
         // The pieces of a driver with more runs than cities have sorted their subtotals by city already.
-        if self.by_city && !(is_closing && chunk.runs.len() > columns[0].len()) {
+        if let Some(carried) = &chunk.carried {
+            columns = carried.onto(columns);
+        } else if self.by_city && !(is_closing && chunk.runs.len() > columns[0].len()) {
             columns = merge(cx, chunk, &drivers, &columns).await?;
         }
         let mut result = self.frame(chunk);

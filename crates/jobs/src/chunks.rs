@@ -17,7 +17,7 @@ use super::restoring::Restored;
 use super::slices::Slices;
 use super::slot::Slot;
 use ledgerline_seat::cuts::Term;
-use ledgerline_seat::cuts::{Cut, Reader, Source};
+use ledgerline_seat::cuts::{Chains, Cut, Reader, Source};
 use ledgerline_seat::{Seat, Tenure};
 use ledgerline_tasks::spill::{SpillStore, Stowed};
 
@@ -151,6 +151,15 @@ impl SumChunk {
     ) -> Result<Summed, Halt> {
         let Cut { batches, rows, runs, first, .. } = &*self.cut;
         let located = self.cut.locate(&self.seat, source).map_err(|error| self.abstain(&error))?;
+        let carried = match &self.cut.term {
+            Term::Recent { of, chains, is_before } if before.is_none() || !self.round.resumes() => {
+                let (Chains { cut, wanted, .. }, running) = (&**chains, &of.recent().running);
+                let read =
+                    cut.read(&self.seat, source, |trip, city| running.load(chains.lengths(), wanted, trip, city));
+                Some((running.before(cx, &read.map_err(|error| self.abstain(&error))?, wanted).await?, *is_before))
+            }
+            _ => None,
+        };
         let derived = derived.locate(&self.seat, batches, self.cut.archived.as_ref().map_or(rows, |it| &it.all));
         let trip = |stored: Reader, at| derived.read(at).unwrap_or_else(|| stored(at));
         let chunk = located.read(|stored, city| {
@@ -158,6 +167,7 @@ impl SumChunk {
         });
         drop(before);
         let chunk = completed(chunk.map_err(|error| self.abstain(&error))?);
+        let chunk = carried.into_iter().fold(chunk, |chunk, (sums, is_before)| chunk.carrying(sums, is_before));
         let reader = |wanted: &Wanted| {
             located.read(|stored, city| wanted.read(|at| trip(stored, at), city)).map_err(|error| self.abstain(&error))
         };
@@ -200,7 +210,7 @@ impl Program for SumChunk {
     /// A piece's subtotals are for everybody. A lookup has no product to spare.
     fn fallback(&self) -> Option<&Fallback> {
         let is_plain = self.cut.portion == Portion::Whole
-            && matches!(self.cut.term, Term::Added | Term::Tested(_) | Term::Figures { .. });
+            && matches!(self.cut.term, Term::Added | Term::Tested(_) | Term::Figures { .. } | Term::Recent { .. });
         Some(&self.crews.fallback).filter(|_| is_plain && self.round.suits_crew_only())
     }
 

@@ -9,7 +9,7 @@ use ledgerline_committee::PublicKey;
 use ledgerline_engine::{ChunkLimit, Figures, Round};
 use ledgerline_ledger::{Derived, Kind, Partition, Position, Ranges, Roster};
 use ledgerline_query::Rate;
-use ledgerline_seat::cuts::{Cut, cut_with_packs};
+use ledgerline_seat::cuts::{Cut, FigureCuts, cut_with_packs};
 use ledgerline_seat::{Seat, Selection};
 
 /// The batches of figures that a job may read, each with its row group's saved batches.
@@ -44,18 +44,17 @@ impl HeldFigures {
 
 /// Cuts a round around some. The seat must have read their row groups' records.
 pub(super) fn cut_around(
-    packs @ (seat, _): (&Seat, &Ranges),
+    packs @ (seat, packed): (&Seat, &Ranges),
     (figures, groups): &ReadFigures,
     version: (&Selection, Position),
     is_old: impl Fn(Position, &PublicKey) -> bool,
     limit: ChunkLimit,
 ) -> Vec<Cut> {
     let current = seat.node.replica().current();
-    let (stored, rest) =
-        seat.index().borrow().cut_figures((figures, groups), version, current.state.exclusions(), &is_old);
-    tracing::info!(chunks = stored.len(), divided_rows = rest.rows(), "reading running figures");
+    let FigureCuts { stored, recent, rest } =
+        seat.index().borrow().cut_figures((figures, groups), version, (current.state.exclusions(), packed), &is_old);
+    let recent_logbooks = recent.iter().map(|cut| cut.runs.len()).sum::<usize>() / 2;
+    tracing::info!(chunks = stored.len(), recent_logbooks, divided_rows = rest.rows(), "reading running figures");
     // A division has far more steps than a tally, so those begin first.
-    let mut cuts = cut_with_packs(packs, &rest, is_old, limit);
-    cuts.extend(stored);
-    cuts
+    cut_with_packs(packs, &rest, is_old, limit).into_iter().chain(recent).chain(stored).collect()
 }

@@ -74,7 +74,7 @@ impl Summing {
             let pieces = Pieces { sums: sums.clone(), range: cut.portion.pieces(index) };
             let (seat, round, excuses) = (rows.seat.clone(), cut.term.round(&leg.round).clone(), post.excuses.clone());
             let [memory, memory_afresh] = [round.memory(&cut.runs), round.memory_afresh(&cut.runs)]
-                .map(|own| own + slicings[index].memory(&round));
+                .map(|own| own + slicings[index].memory(&round) + cut.term.memory());
             let needs = if Arc::ptr_eq(&round, &leg.round) { needs.clone() } else { Needs::new(&seat, &round) };
             // The round before may be an audit's or another question's. A chunk that took that for its own would make no slices.
             let before = if round.resumes() { before } else { Slot::new() };

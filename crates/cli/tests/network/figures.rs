@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use ledgerline_query::Trip;
 use serde_json::{Value, json};
 
 use crate::exclusions::{ask, but, exclude, load, lose_disks_of, network, trips, withdraw};
@@ -35,11 +36,11 @@ fn await_figures(network: &Cooperative, lost: u64) {
 /// Checks that the answer is about exactly these trips, and that the last round divided so many uploads.
 #[track_caller]
 fn check(network: &Cooperative, options: &[&str], trips: &[&[Row]], divided: u64) -> Value {
-    let (all, mut drivers) = (trips.concat(), BTreeMap::<_, (u32, u32)>::new());
+    let (all, mut drivers) = (trips.concat(), BTreeMap::<_, (u64, u64)>::new());
     for (driver, trip) in &all {
         let (pay, seconds) = drivers.entry(driver).or_default();
-        *pay += trip.base_pay_cents + trip.tip_cents + trip.bonus_cents;
-        *seconds += trip.duration_s;
+        *pay += u64::from(trip.base_pay_cents + trip.tip_cents + trip.bonus_cents);
+        *seconds += u64::from(trip.duration_s);
     }
     let mut rates = Vec::from_iter(drivers.into_values().map(|(pay, seconds)| 3600 * pay / seconds));
     rates.sort_unstable();
@@ -95,4 +96,24 @@ fn a_driver_who_has_lost_an_upload_is_divided() {
     let later = upload(&network, 3, "c d");
     await_figures(&network, lost);
     check(&network, &["--without-lost"], &[&kept, &later], 1);
+}
+
+#[test]
+fn a_driver_with_many_uploads_is_divided_only_for_the_last_however_long_it_is() {
+    let network = network(&format!("--partition-rows 4095 {UNGUARDED}"), 4);
+    let (city, mut rows) = (&network.home().network().charter().schema.cities()[0].clone(), Vec::new());
+    let mut save = |seed, driver: &str, count| {
+        let trips = network.synthesize(count, seed).into_iter().map(|(_, trip)| Trip { city: city.clone(), ..trip });
+        let own = Vec::from_iter(trips.map(|trip| (driver.to_owned(), trip)));
+        load(&network, &own);
+        rows.extend(own);
+    };
+    (1..4).for_each(|seed| {
+        [("long", 400), ("short", 64)].into_iter().for_each(|(driver, count)| save(seed, driver, count))
+    });
+    ask(&network, MEDIAN_DRIVER, &[]).ok();
+    await_figures(&network, 0);
+    ["long", "short", "new"].into_iter().for_each(|driver| save(4, driver, 8));
+    check(&network, &[], &[&rows], 1);
+    assert_eq!(logged(&network, network.members(0), "reading running figures").last().unwrap()["recent_logbooks"], 2);
 }

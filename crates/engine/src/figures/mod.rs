@@ -7,17 +7,23 @@
 //! A figure is read as a trip is: one row, under its logbook's header.
 
 mod circuit;
+mod recent;
+mod running;
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use ledgerline_query::{Expr, Filter, Grouping, MAX_DRIVER_ROWS, Measure, PRESENT, Rate, Scale, Table};
 
-pub use self::circuit::{FigureCircuit, FigureRows, Figured};
+pub use self::circuit::FigureCircuit;
+pub(crate) use self::recent::Carried;
+pub use self::recent::Recent;
+pub use self::running::{Figured, Logbooks, Running};
 use crate::circuit::{Circuit, Subject};
 use crate::clamp::DIGITS;
 use crate::digits::{Clamped, Distance};
 use crate::ladder::INSIDE;
+use crate::reading::Reading;
 use crate::round::Home;
 use crate::table::Query;
 use crate::wire::{Source, Wire};
@@ -41,19 +47,42 @@ pub struct Figures {
     pub rate: Rate,
     /// It has the same sums as the round itself, and its rows are figures.
     pub round: Arc<Round>,
+    jobs: Arc<OnFigures>,
+    recent: OnceLock<Recent>,
+}
+
+/// The jobs that stand in for one.
+pub(crate) struct OnFigures {
+    rate: Rate,
+    stored: Job,
+    /// Only a pool with returning drivers needs it.
+    recent: OnceLock<Job>,
 }
 
 impl Figures {
     /// `None` unless figures give every one of the round's sums.
     pub(crate) fn new(whole: &Round) -> Option<Self> {
-        let (rate, job) = whole.job.on_figures()?;
-        let round = job.round(&whole.progress).ok()?;
+        let jobs = whole.job.on_figures()?.clone();
+        let round = jobs.stored.round(&whole.progress).ok()?;
         let (Home::Table(own), Home::Table(other)) = (&round.home, &whole.home) else { return None };
         let mut searches = own.searches.iter().zip(&other.searches);
         let is_alike = round.pass.tallies.places == whole.pass.tallies.places
             && round.sums() == whole.sums()
             && searches.all(|(own, other)| (&own.counts, &own.floors) == (&other.counts, &other.floors));
-        is_alike.then(|| Self { rate: *rate, round: round.into() })
+        is_alike.then(|| Self { rate: jobs.rate, round: round.into(), jobs, recent: OnceLock::new() })
+    }
+
+    /// How it works out those that are not stored.
+    pub fn recent(&self) -> &Recent {
+        self.recent.get_or_init(|| {
+            let job = self.jobs.recent.get_or_init(|| self.jobs.stored.on_recent_logbooks().expect("it is a query"));
+            Recent::new(job.round(&self.round.progress).expect("it has the same ladder"))
+        })
+    }
+
+    /// How many cities a driver can have.
+    pub fn cities(&self) -> usize {
+        self.round.job.format.schema().cities().len()
     }
 
     /// How many of them one chunk may have.
@@ -66,12 +95,12 @@ impl Figures {
 impl Job {
     /// The rates whose figures it could read.
     pub fn reads_figures(&self) -> Vec<Rate> {
-        self.parts().filter_map(|part| Some(part.on_figures()?.0)).collect()
+        self.parts().filter_map(|part| Some(part.on_figures()?.rate)).collect()
     }
 
     /// The same job on the figures of some rate, if it ranks that and needs nothing else of the drivers' sums.
-    pub(crate) fn find_figures(&self) -> Option<(Rate, Self)> {
-        let Query { table, reading, terms, guess, ceiling } = &**self.query.as_ref()?;
+    pub(crate) fn find_figures(&self) -> Option<OnFigures> {
+        let query @ Query { table, reading, terms, .. } = &**self.query.as_ref()?;
         let ranked =
             table.measures.iter().filter_map(|it| if let Measure::Quantile(it) = it { Some(&it.of) } else { None });
         let (of, schema) = (ranked.clone().next()?, self.format.schema());
@@ -89,16 +118,14 @@ impl Job {
         let reading = reading.on_figures(circuit(), table, terms.rows);
         let circuit = &reading.preparation.circuit;
         (circuit.packs.is_empty() && !circuit.is_too_wide).then_some(())?;
-        Some((
-            rate,
-            self.with_query(Query {
-                table: table.clone(),
-                reading,
-                terms: *terms,
-                guess: guess.clone(),
-                ceiling: *ceiling,
-            }),
-        ))
+        let stored = self.with_query(query.read_by(reading));
+        Some(OnFigures { rate, stored, recent: OnceLock::new() })
+    }
+}
+
+impl Query {
+    fn read_by(&self, reading: Reading) -> Self {
+        Self { table: self.table.clone(), reading, guess: self.guess.clone(), ..*self }
     }
 }
 

@@ -20,7 +20,7 @@ impl Rehearsal {
         // Every member's share of a constant is that constant.
         let column = |at: usize| Ok::<_, Infallible>(self.columns[at].clone().into());
         let city = |at| Ok(self.runs.iter().map(|run| Fp::from(run.1 == at)).collect());
-        let Ok(rows) = circuit.load(self.runs.iter().map(|run| run.0.rows).collect(), &wanted, column, city);
+        let Ok(rows) = circuit.running.load(self.runs.iter().map(|run| run.0.rows).collect(), &wanted, column, city);
         let state = Arc::new((circuit, rows, wanted));
         let opened = self.stage().perform(
             vec![state; self.committee],

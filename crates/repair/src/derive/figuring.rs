@@ -7,7 +7,7 @@ use ledgerline_engine::FigureCircuit;
 use ledgerline_ledger::Ranges;
 use ledgerline_query::Rate;
 use ledgerline_seat::Seat;
-use ledgerline_seat::cuts::{FigurePart, Source, cut_to_figure};
+use ledgerline_seat::cuts::{Chains, FigurePart, Source, cut_to_figure};
 use ledgerline_sharing::{Digest, Shares};
 use ledgerline_store::BatchId;
 
@@ -32,7 +32,8 @@ impl Figuring {
     }
 
     pub(crate) fn name(&self) -> Digest {
-        let parts = Vec::from_iter(self.parts.iter().map(|part| (&part.cut.batches, &part.wanted, &part.places)));
+        let parts =
+            Vec::from_iter(self.parts.iter().map(|part| (&part.chains.cut.batches, &part.chains.wanted, &part.places)));
         Digest::of("parts of running figures", &(&self.circuit, parts))
     }
 
@@ -47,12 +48,13 @@ impl Figuring {
         part: usize,
         ids: &[BatchId],
     ) -> Result<Shares, Halt> {
-        let FigurePart { cut, wanted, .. } = &self.parts[part];
+        let chains @ Chains { cut, wanted, .. } = &self.parts[part].chains;
         // A batch that has been packed meanwhile is given as its pack. The next recipe will do without it.
         ids.iter().map(|id| id.sequence).eq(cut.batches.iter()).then_some(()).ok_or(Halt::Abstained)?;
-        let lengths = cut.runs.iter().map(|run| run.rows).collect();
         let source = Source::Batches(ids.into());
-        let rows = read(seat, || cut.read(seat, &source, |trip, city| self.circuit.load(lengths, wanted, trip, city)))?;
+        let rows = read(seat, || {
+            cut.read(seat, &source, |trip, city| self.circuit.running.load(chains.lengths(), wanted, trip, city))
+        })?;
         self.circuit.run(cx, &rows, wanted).await
     }
 

@@ -147,7 +147,7 @@ impl Recipe {
             Self::Page(it) => &it.cuts[part].batches,
             Self::Pack(it) => &it.cuts[part].batches,
             Self::Table(it) => it.reads(part),
-            Self::Figures(it) => &it.parts[part].cut.batches,
+            Self::Figures(it) => &it.parts[part].chains.cut.batches,
         }
     }
 

@@ -2,6 +2,7 @@
 
 mod archived;
 mod figures;
+mod logbooks;
 mod packs;
 mod scattered;
 mod term;
@@ -17,7 +18,8 @@ use ledgerline_store::{BatchId, Error};
 
 pub use self::archived::{ArchivedRuns, cut_archived, cut_with_archive};
 use self::archived::{Retired, Spot};
-pub use self::figures::{FigurePart, cut_to_figure};
+pub use self::figures::{FigureCuts, FigurePart, cut_to_figure};
+pub use self::logbooks::Chains;
 pub use self::packs::cut_with_packs;
 pub use self::scattered::Scattered;
 pub use self::term::Term;
