@@ -63,7 +63,8 @@ impl Scenario {
         scenario.at(Duration::ZERO, ask("stored"));
         scenario.at(Duration::ZERO, [Step::Phase("repair"), Step::Withdraw(0), Step::Settle]);
         scenario.at(Duration::ZERO, [Step::Decimate(1), Step::AwaitHandoffs(1), Step::CheckFigures]);
-        scenario.at(Duration::ZERO, ask("handed over"));
+        // By then the new committee has made its stock of masks, which is no part of the job.
+        scenario.at(SECOND * 180, ask("handed over"));
         scenario
     }
 }
