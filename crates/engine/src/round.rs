@@ -234,10 +234,10 @@ impl Round {
         let rows: usize = runs.iter().map(|run| run.rows).sum();
         let drivers = runs.chunk_by(|one, next| one.driver == next.driver).count();
         let sums = self.sums() * crate::cost::HELD_FOR_AN_OUTPUT;
-        let [[run, of_a_run], [driver, of_a_driver]] =
-            [run, driver].map(|load| [load.held_by(are_short(runs)), load.read.min(load.held_by(are_short(runs)))]);
-        let never_at_once = (rows * row.read).min(runs.len() * of_a_run + drivers * of_a_driver);
-        (rows * row.held + runs.len() * run + drivers * driver + sums - never_at_once) * size_of::<u64>()
+        let [[row, of_a_row], [run, of_a_run], [driver, of_a_driver]] = [row, run, driver]
+            .map(|load| [load.held_by(are_short(runs)), load.read.min(load.held_by(are_short(runs)))]);
+        let never_at_once = (rows * of_a_row).min(runs.len() * of_a_run + drivers * of_a_driver);
+        (rows * row + runs.len() * run + drivers * driver + sums - never_at_once) * size_of::<u64>()
     }
 
     /// [`Job::fits`] again, for the rounds so far as they were really cut.

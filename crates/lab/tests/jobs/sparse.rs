@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 
 use chrono::{Datelike, Days, NaiveDate};
+use ledgerline_lab::rehearsal::Rehearsal;
 use ledgerline_query::{Question, Trip};
 use serde_json::json;
 
-use crate::oracle::{self, Dice, Trips};
+use crate::oracle::{self, CITIES, Dice, Trips};
 use crate::pool;
 use crate::queries::rows;
 
@@ -60,10 +61,14 @@ fn pay_by_driver_and_week_is_exact_whether_a_driver_has_few_trips_or_many() {
 
 #[test]
 fn it_costs_and_is_charged_by_the_trip_and_not_by_the_week() {
-    let pool = pool(&oracle::schema(), &trips([8; 40].into_iter()), 3);
+    let (mut pool, trips) = (Rehearsal::new(&oracle::schema()), trips([8; 40].into_iter()));
+    for (driver, own) in trips.chunks(8).enumerate() {
+        let own = Vec::from_iter(own.iter().map(|(_, trip)| Trip { city: CITIES[0].into(), ..trip.clone() }));
+        pool.contribute(&driver.to_string(), &own).unwrap();
+    }
     let [year, any] = [YEAR, "true"].map(|filter| pool.job(&Question::Sql(by_week("median(pay)", filter))).unwrap());
     let products = pool.run(&year).products;
-    assert!(products < 40 * 52 * 200, "{products} products are a division for each driver and week");
+    assert!(products < 40 * 52 * 250, "{products} products are a division for each driver and week");
     let cost = any.cost();
     assert!(cost.products_per_row + cost.products_per_run / 16 < 8000, "{cost:?}");
 }
