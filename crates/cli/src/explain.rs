@@ -10,7 +10,7 @@ use ledgerline_client::{
 };
 use ledgerline_engine::{Estimate, Job, Link, Pool, Terms};
 use ledgerline_ledger::{Answer, Extent, Partition, Position, Rejection, Roster, State};
-use ledgerline_query::{Plan, Question, Refusal};
+use ledgerline_query::{Plan, Question, Refusal, date_of};
 use ledgerline_sharing::Digest;
 use serde_json::json;
 
@@ -53,7 +53,8 @@ pub(crate) async fn explain(
         (Outlook::of(client.network(), &current, job.plan()), UsesUp::of(client.network(), state, job.plan()));
     let futile = Futile::check(client.network(), &current, job.plan()).err().map(|why| why.to_string());
     let [unpacking, restoring] = [unpacking, restoring].map(|it| it.seconds * pace.unwrap_or(1.0));
-    let since = job.plan().implied_saved_at().map(|day| day.to_string());
+    let since =
+        job.plan().first_day_saved().filter(|&day| day > job.plan().days().first).map(|day| date_of(day).to_string());
     output.record(&json!({
         "event": "explained",
         "plan": lines,

@@ -42,7 +42,6 @@ mod refusal;
 mod regression;
 mod schema;
 mod shown;
-mod since;
 mod sql;
 mod study;
 mod summary;
