@@ -22,6 +22,8 @@ The driver's key is what an erasure drops. The object's key is fresh, so that a 
 **Each upload has a nonce of its own.** The first design had one for the attempt, and told uploads apart by key and sequence number. Then two uploads with one sequence number, whose keys had both been zeroed or were the same by a slip,
 would share a keystream. An object lists a nonce for each upload anyway, and this costs no product. The nonces are part of the vector that is opened, so followers need not know how they were drawn.
 
+Nodes [came to fix each nonce in advance](key-table.md#nonces), and to encrypt in ordinary attempts. So the crew-only figures below now hold only for restoring.
+
 It lives in the crate `archive`, and not among the committee's gadgets. It needs only their public operations, and drivers' programs are spared ten of Plonky3's crates.
 
 ## The roofline

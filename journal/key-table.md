@@ -63,10 +63,40 @@ row group grows with its number: a million rows make about 350. Each draw that d
 
 A charter's hash names its network, so older charters keep their bytes. One with options sets the top bit of its committee's size, and appends them.
 
+## Speed
+
+`ledgerline-lab world --scenario encrypting --trips 6400` runs 22 whole nodes on simulated links of 50 Mbit/s and 60 ms. They make one object of at least 4,800 rows, and by its bytes nearly all 6,396. These are single runs, in virtual time.
+
+| | Packing and the keyed table | Encrypting and the draft | Fragments and the confirmation |
+| --- | --- | --- | --- |
+| alone | 52.0 s, 2,019 MB | 22.0 s, 680 MB | 1.2 s |
+| with a filtered median asked at each stage, which took 4 to 7 s | 52.4 s | 22.0 s | 1.2 s |
+| with a seat vacant | 54.3 s | 21.9 s | 1.2 s |
+
+That is 64 rows a second or more, and eleven times a partition's intake, with one attempt at a time and links a quarter full. We had expected the cipher to be the dear part. Packing takes three times its bytes, since it unpacks every row again to compare.
+Several attempts at once would fill the links, but would take jobs' memory and gain nothing that is needed. A whole object should take 15 to 20 minutes to encrypt, which a handoff must not interrupt (calculated; none has been run).
+
 ## What the tests showed
 
 `ledgerline-lab world --scenario keys` strikes with five kinds of fault at five stages. It then puts together every sharing of every table on the honest disks, tries every pair of those keys on every object that has fragments, confirmed or not,
-and compares the trips with the receipts.
+and compares the trips with the receipts. Each defence was then taken out in turn:
+
+| Without | What failed |
+| --- | --- |
+| a draw dropping the draft | the log's test |
+| a new key after a withdrawal | the disks had 43 trips for 36 with the corrected file in the same object, and 73 for 66 with it in the next |
+| that, and zeros only for a wholly erased key | the disks had none of 36 |
+| the wait, or the window | rows were encrypted too soon |
+| zeros for erased keys, or for the other half's | 73 trips for 66, and 154 for 119 |
+| the key check, or the test for a zero key | the cipher's tests |
+| the log's checks that a draft has the keyed table's keys, and the object that was signed for | the log's test |
+| members making up for one who sends no fragments | the object was never confirmed, in three seeds of four. The first that we tried passed, probably since the silent member's own slots were just those that it was to send |
+| syncing the object before signing | after a power cut it had to be made again |
+| going back to the settled table | the log's test |
+
+Sweeps with thirteen kinds of liar found one fault. Pages of the summary came before packs. A liar who added five seconds to each page made one generation follow another for ten minutes, and nothing was packed or archived meanwhile. Packs now come first.
+
+Reading found another: a salvage took any sharing with a table's pages for that table. One that is made again after a decree has the same pages and other keys, so the catalogue is now compared too.
 
 ## Why it is off by default
 

@@ -64,14 +64,14 @@ We did not put them under the droppable key. A recall would then be a committee'
 `Account::add` in `directory/mod.rs` hashes the whole listing, with its key's number, nonce and ciphertext. An object that fails its check at retirement is replaced under fresh nonces, which changes the hash of each of its drivers from there on.
 A chain cannot be edited, so mending it means reading their other objects again. A recall must also carry ciphertext that no device can use.
 
-**Fix:** hash only the upload, record, position, and the tags with their nonce. Giving up an object still needs that reading, and no function does it yet. The directory has no format number either: give its root one.
+**Done:** it covers only the upload, record, position, and the tags with their nonce. Giving up one object would still need that reading. The directory's root now has a format number.
 
 ### 6. Encrypting under an erased key succeeds
 
 `Keys::absorb` in `cipher/mod.rs` takes zeros, which is what an erased key is. The key check then passes at every restore, and the rows rest on the object's key alone, which is never dropped. With both keys zero they are public.
 One slip between a withdrawal and a draft cannot be recalled, so this should not be left to callers.
 
-**Fix:** in the attempt that opens ciphertext, first zero-test one element of each key, and refuse. A fresh key fails that once in 2^64.
+**Done:** `encrypt` first zero-tests one element of each key, and refuses. A fresh key fails that once in 2^64.
 
 ### 7. Each liar can make one small read cost the whole object
 
@@ -95,8 +95,8 @@ So the store looks again under the slot's lock, which an acknowledgement needs t
 | --- | --- | --- |
 | `object.rs` | A ciphertext or tags of a length that does not fit `runs` are accepted, and so is one sequence number at two positions. A restore that takes its lengths from `runs` then panics | `new` refuses them. The ciphertext must be a multiple of the rows, since a packed row's width is the schema's |
 | `listing.rs` | The frozen bytes include the ledger's `Upload` and `Position`, which later rules may change. Only the fixture would notice | a listing writes those fields itself, and stops compiling if they change |
-| `directory/mod.rs` | `Directory::add` takes an object twice or out of order, which doubles `rows` or sets `next_sequence` back | refuse batches that do not follow the last |
-| `directory/mod.rs` | `sample_hash` is public, so drivers can grind keys into one page, which has no limit | limit a proof's bytes where it is received, and allow for such pages |
+| `directory/mod.rs` | `Directory::add` takes an object twice or out of order, which doubles `rows` or sets `next_sequence` back | it refuses batches that do not follow the last |
+| `directory/mod.rs` | `sample_hash` is public, so drivers can grind keys into one page, which has no limit | pages are cut by count, and carry their bounds |
 | `repair.rs` | Liars' claims lift a lost object over 256. It is then the most urgent for ever, and each try reads most of it | it rests for up to 16 censuses. So does one whose count a repair has not raised, which a liar on a small roster could bring about for every object |
 | `wire.rs` | Fragments are public, and each replayed `Put` costs a write and two syncs | a sound one that is held is acknowledged after a read |
 | `store.rs` | One slot's unreadable folder fails `open` for all | it is reported, the others open, and it is tried again at its next use |
@@ -106,7 +106,7 @@ So the store looks again under the slot's lock, which an acknowledgement needs t
 - **Name everything in the task:** the keys' result, the pairs' order, the uploads, and the object. `Keyed` lies lane by lane, so two cannot be joined end to end.
 - **Each member reads ciphertext itself,** by a name from the catalogue. The key check covers no element of it, so ciphertext on a coordinator's word lets that add anything to a proved row.
 - **Erase `Keyed` with the keys.** The permutation can be inverted, so it *is* both keys. Shares of a keystream are as secret as the rows.
-- Encrypt only through `add_keystream`, and never give `keystream` a nonce for that purpose. Draw a fresh key for each object, and a new one for a driver after a withdrawal.
+- Never give `encrypt` one nonce and one pair of keys for other rows. The review saw nonces that were drawn from the attempt's name; they are [now fixed by the committee and the upload](key-table.md#nonces). Draw a fresh key for each object, and a new one for a driver after a withdrawal.
 - Sign only for an object that one has built. Readers notice a non-codeword only by chance, unless they `fetch`.
 - Leave out withdrawn uploads before restoring: one erased key refuses the whole call.
 - Never let a researcher choose a sample's range freely. A narrow one is a single driver.

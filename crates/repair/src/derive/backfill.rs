@@ -69,7 +69,7 @@ impl Deriver {
         }
     }
 
-    /// A key table, since it takes long and an interruption would lose its parts. Or else a page of the summary, which takes a tenth of
+    /// A key table, since it takes long and an interruption would lose its parts, and a pack for one. Or else a page of the summary, which takes a tenth of
     /// the time once it has caught up. Or else the first batch that is due and has a whole row group. Those that may yet be rescued come last.
     fn next_due(&self, current: &Snapshot) -> Option<Due> {
         let (partition, own) = custody_of(&self.seat, current)?;
