@@ -1,5 +1,7 @@
 //! What a piece of work is for, which decides its share of whatever is scarce.
 
+use std::time::Duration;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// The bytes a second that a volunteer's line is taken to send, until it has been measured: 50 Mbit/s.
@@ -35,5 +37,28 @@ impl Class {
             Self::Repair => 4,
             Self::Background => 1,
         }
+    }
+}
+
+/// How much of a node's line repairs and background work leave to a job that is sending.
+pub struct Yielding;
+
+impl Yielding {
+    /// What they keep at first.
+    pub const LEAST_SHARE: f64 = 0.1;
+    /// For how long at a stretch. Unbroken jobs at that share would make a loss certain.
+    pub const ALLOWANCE: Duration = Duration::from_secs(90);
+    /// The seconds of it that come back in each with no job.
+    pub const EARNED: f64 = 0.25;
+    /// What they keep once it has been spent.
+    pub const SHARE: f64 = 1.0 / 3.0;
+
+    /// A repair yields only while its committee lacks no more members than this.
+    pub const MOST_LACKING: usize = 3;
+
+    /// The parts of the time, each with its share, if jobs send for the part `busy`.
+    pub fn shares(busy: f64) -> [(f64, f64); 3] {
+        let allowed = busy.min((1.0 - busy) * Self::EARNED);
+        [(1.0 - busy, 1.0), (allowed, Self::LEAST_SHARE), (busy - allowed, Self::SHARE)]
     }
 }

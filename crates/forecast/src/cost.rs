@@ -1,12 +1,13 @@
 //! Disk and traffic. `docs/reference/sizing.md` says where each constant comes from.
 
+use ledgerline_committee::Yielding;
 use ledgerline_ledger::{Extent, Partition};
 use serde::Serialize;
 
 use crate::Scenario;
 use crate::repair_sessions::{
-    CPU_SECONDS_A_PARCEL, ELEMENT_BYTES, OVERHEAD, PART, SHARE_BESIDE_A_JOB, dealt_by_the_crew, mbit, seconds_a_part,
-    seconds_alone, sent_for_each,
+    CPU_SECONDS_A_PARCEL, ELEMENT_BYTES, OVERHEAD, PART, dealt_by_the_crew, mbit, seconds_a_part, seconds_alone,
+    sent_for_each,
 };
 
 /// Stored elements, with their seals.
@@ -88,8 +89,8 @@ impl Cost {
         let (parcels, parts) = (sent_for_each(scenario), elements / PART);
         let handoff_bytes = parts * PART * parcels * ELEMENT_BYTES * OVERHEAD;
         let seconds = |busy: f64| {
-            let speed = |share| 1.0 / seconds_a_part(scenario, share);
-            let moving = parts / (busy * speed(SHARE_BESIDE_A_JOB) + (1.0 - busy) * speed(1.0));
+            let speeds = Yielding::shares(busy).map(|(time, share)| time / seconds_a_part(scenario, share));
+            let moving = parts / speeds.iter().sum::<f64>();
             // A newcomer fetches the papers too.
             let fetching = mbit(papers_bytes) / scenario.link_mbit;
             CEREMONY_SECONDS + fetching + seconds_alone(scenario, 1.0) * parts.min(1.0) + moving

@@ -17,8 +17,6 @@ const ROUND_TRIPS: f64 = 5.0;
 const WINDOW_SECONDS: f64 = 8.0;
 const LEAST_WINDOW: f64 = 2.0;
 const MOST_WINDOW: f64 = 24.0;
-/// What is left of the links and processors while a job runs, by the weights of their classes.
-pub const SHARE_BESIDE_A_JOB: f64 = 1.0 / 3.0;
 
 /// The time between one part and the next, if repair sessions have some `share` of each member's link and core.
 pub fn seconds_a_part(scenario: &Scenario, share: f64) -> f64 {

@@ -46,6 +46,11 @@ impl Lane {
     pub fn is_bulk(self) -> bool {
         self.band > 0 && self.class != Class::Control
     }
+
+    /// Whether it is bulk that is less urgent than a job.
+    pub fn yields(self) -> bool {
+        self.is_bulk() && self.class > Class::Job
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -83,7 +83,7 @@ async fn serve(shared: Arc<Shared>, peer: Party, stream: impl AsyncRead + AsyncW
     let outbox = Arc::<Outbox>::default();
     let server =
         Server { shared: shared.clone(), peer, outbox: outbox.clone(), tasks: JoinSet::new(), calls: HashMap::new() };
-    let writer = Writer::new(outbox.clone(), peer, Some(shared.host.standing(&peer.key)));
+    let writer = Writer::new(outbox.clone(), peer, Some(shared.host.standing(&peer.key)), &shared.config);
     tokio::select! {
         ended = writer.run(&mut write, &shared, || false) => ended,
         ended = server.run(Reader::new(read, peer, &shared).telling(&outbox)) => ended,

@@ -32,7 +32,9 @@ pub mod simulator;
 mod stamps;
 mod tls;
 mod turnstile;
+mod window;
 mod writer;
+mod yielding;
 
 pub use config::{Cap, Config, Limits, Standing};
 pub use endpoint::{Endpoint, Listener, Traffic};

@@ -119,7 +119,7 @@ impl Link {
         let stream = timeout(shared.config.connect, dial()).await;
         let (read, mut write) = tokio::io::split(stream.map_err(|_| CallError::Unreachable(io::ErrorKind::TimedOut))??);
         let party = Party { key: peer.key, address: peer.address.ip() };
-        let writer = Writer::new(self.outbox.clone(), party, None);
+        let writer = Writer::new(self.outbox.clone(), party, None, &shared.config);
         tokio::select! {
             ended = writer.run(&mut write, shared, || lock(&self.calls).waiting.is_empty()) => ended,
             ended = self.take_replies(read, &writer, shared) => ended,

@@ -228,10 +228,10 @@ impl Outbox {
     }
 
     /// The lanes that have yet to ask for their next turn. The caller asks for them.
-    pub fn wanting_turns(&self, may_send_bulk: bool) -> Vec<Lane> {
+    pub fn wanting_turns(&self, room: [usize; Class::ALL.len()]) -> Vec<Lane> {
         let lanes = &mut lock(&self.contents).lanes;
         let ask = |(&lane, queue): (_, &mut Queue)| (!std::mem::replace(&mut queue.awaits_turn, true)).then_some(lane);
-        lanes.iter_mut().filter(|(lane, _)| may_send_bulk || !lane.is_bulk()).filter_map(ask).collect()
+        lanes.iter_mut().filter(|(lane, _)| room[lane.class as usize] > 0 || !lane.is_bulk()).filter_map(ask).collect()
     }
 
     /// Makes about `enough` bytes due: many short frames, or one piece of a long one. Returns how many, and about how many are left.

@@ -23,7 +23,7 @@ const TARGET: Duration = Duration::from_millis(12);
 /// How long a chunk should keep the line, and so how long an urgent frame waits for its turn.
 const CHUNK_TIME: Duration = Duration::from_micros(2700);
 /// The least time over which acknowledgements are counted.
-const ROUND: Duration = Duration::from_millis(80);
+pub(crate) const ROUND: Duration = Duration::from_millis(80);
 /// For how many rounds a measure counts.
 const MEMORY: usize = 12;
 /// For how long it counts as more than the usual line. Twenty links that overrun a line by far spend seconds on their losses.

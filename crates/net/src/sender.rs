@@ -4,6 +4,7 @@
 //! the kernel or the modem. Turns go by start-time fair queueing (Goyal, Vin and Cheng, 1996): first among classes, by weight,
 //! then evenly among a class's bands of length, and then to each peer in turn. A class or band that sends little waits for one
 //! chunk. Replies count as three more classes, by the caller's standing, so no caller can take more than that share.
+//! While a job is sending, the bulk of less urgent classes is also [held back](crate::yielding).
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, Weak};
@@ -11,12 +12,13 @@ use std::time::Duration;
 
 use ledgerline_committee::{Class, PublicKey, USUAL_RATE};
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, timeout_at};
 
 use crate::frame::{Ack, BANDS, LONGEST_CHUNK, Lane};
 use crate::lag::Lags;
 use crate::outlet::Outlet;
-use crate::rate::{Estimator, chunk_at};
+use crate::rate::{Estimator, ROUND, chunk_at};
+use crate::yielding::Throttle;
 use crate::{Config, lock};
 
 /// Of replies to nodes, clients and strangers.
@@ -37,13 +39,28 @@ struct Line {
     estimator: Option<Estimator>,
     /// When all that has had its turn will have left.
     free: Instant,
+    /// Since when it has had no rest.
+    busy_since: Instant,
+    throttle: Throttle,
+    /// When those who yield may next have a turn, while they are held to a share.
+    free_to_yielders: Instant,
     waiting: Turns<(Weak<Outlet>, Lane)>,
+    /// When the turns that wait will next be looked at.
+    alarm: Option<Instant>,
 }
 
 impl Sender {
     pub fn new(config: &Config, lags: Arc<Lags>) -> Self {
-        let line =
-            Line { estimator: config.liars.map(Estimator::new), free: Instant::now(), waiting: Turns::default() };
+        let now = Instant::now();
+        let line = Line {
+            estimator: config.liars.map(Estimator::new),
+            free: now,
+            busy_since: now,
+            throttle: Throttle::new(now),
+            free_to_yielders: now,
+            waiting: Turns::default(),
+            alarm: None,
+        };
         Self { cap: config.upload.map(|cap| cap.get() as f64), lags, line: line.into(), held_back: Notify::new() }
     }
 
@@ -57,7 +74,7 @@ impl Sender {
             let share = outlet.caller.map_or(lane.class as usize, |standing| Class::ALL.len() + standing as usize);
             line.waiting.queues[share][lane.band].push_back((Arc::downgrade(outlet), lane));
         }
-        if self.give_turns(&mut line).is_some() {
+        if self.give_turns(&mut line).is_some_and(|next| line.alarm.is_none_or(|alarm| next < alarm)) {
             self.held_back.notify_one();
         }
     }
@@ -65,9 +82,13 @@ impl Sender {
     /// Gives the turns that had to wait.
     pub async fn run(&self) {
         loop {
-            let next = self.give_turns(&mut lock(&self.line));
-            match next {
-                Some(next) => sleep_until(next).await,
+            let alarm = {
+                let line = &mut *lock(&self.line);
+                line.alarm = self.give_turns(line);
+                line.alarm
+            };
+            match alarm {
+                Some(alarm) => _ = timeout_at(alarm, self.held_back.notified()).await,
                 None => self.held_back.notified().await,
             }
         }
@@ -93,14 +114,25 @@ impl Sender {
     /// Returns when to go on, if some are left waiting.
     fn give_turns(&self, line: &mut Line) -> Option<Instant> {
         let (now, rate) = (Instant::now(), self.rate_of(line));
-        while let Some((share, band)) = line.waiting.next() {
+        let left_to_yielders = line.throttle.share(now);
+        loop {
+            let are_held = left_to_yielders.is_some() && line.free_to_yielders > now;
+            let Some((share, band)) = line.waiting.next(|share, band| !(are_held && yields(share, band))) else {
+                return line.waiting.next(|_, _| true).map(|_| line.free_to_yielders);
+            };
             if line.free > now {
-                if let Some(estimator) = line.estimator.as_mut().filter(|_| rate != self.cap) {
+                // Their windows keep the queue too short for the estimator to see, so their bursts would raise the rate without end.
+                let wants_more = !yields(share, band) || now - line.busy_since >= ROUND;
+                if let Some(estimator) = line.estimator.as_mut().filter(|_| rate != self.cap && wants_more) {
                     estimator.note_held_back();
                 }
                 return Some(line.free);
             }
-            let fraction = line.waiting.fraction_of_one(share);
+            if share == Class::Job as usize {
+                line.throttle.note_job(now);
+            }
+            let part = left_to_yielders.filter(|_| yields(share, band));
+            let fraction = line.waiting.fraction_of_one(share) * part.unwrap_or(1.0);
             let bytes = line.waiting.serve(share, band, |(outlet, lane)| {
                 let Some(outlet) = outlet.upgrade() else { return 0 };
                 let enough = chunk_at(rate.unwrap_or(USUAL_RATE as f64)).min(outlet.longest_turn(lane));
@@ -113,11 +145,21 @@ impl Sender {
                 bytes
             });
             if let Some(rate) = rate {
-                line.free = line.free.max(now - BURST) + Duration::from_secs_f64(bytes as f64 / rate);
+                let after = |free: Instant, rate| free.max(now - BURST) + Duration::from_secs_f64(bytes as f64 / rate);
+                if line.free < now - BURST {
+                    line.busy_since = now;
+                }
+                line.free = after(line.free, rate);
+                if let Some(part) = part {
+                    line.free_to_yielders = after(line.free_to_yielders, rate * part);
+                }
             }
         }
-        None
     }
+}
+
+fn yields(share: usize, band: usize) -> bool {
+    Class::ALL.get(share).is_some_and(|&class| Lane { band, class }.yields())
 }
 
 fn weight(share: usize) -> u32 {
@@ -138,9 +180,10 @@ impl<T> Default for Turns<T> {
 }
 
 impl<T> Turns<T> {
-    fn next(&self) -> Option<(usize, usize)> {
-        let share = self.shares.next(|share| self.count(share) > 0)?;
-        Some((share, self.bands[share].next(|band| !self.queues[share][band].is_empty())?))
+    fn next(&self, may_go: impl Fn(usize, usize) -> bool) -> Option<(usize, usize)> {
+        let is_ready = |share: usize, band: usize| !self.queues[share][band].is_empty() && may_go(share, band);
+        let share = self.shares.next(|share| (0..BANDS).any(|band| is_ready(share, band)))?;
+        Some((share, self.bands[share].next(|band| is_ready(share, band))?))
     }
 
     /// Gives the first of a queue its turn, and charges for the bytes that it sends.
@@ -192,7 +235,7 @@ mod tests {
     fn saturate(turns: &mut Turns<()>, count: u32) -> [u32; SHARES] {
         let mut served = [0; SHARES];
         for _ in 0..count {
-            let (share, band) = turns.next().unwrap();
+            let (share, band) = turns.next(|_, _| true).unwrap();
             turns.serve(share, band, |()| 16 << 10);
             turns.queues[share][band].push_back(());
             served[share] += 1;
@@ -215,7 +258,7 @@ mod tests {
         for share in 0..SHARES {
             saturate(&mut turns, 100);
             turns.queues[share][0].push_back(());
-            assert_eq!(turns.next(), Some((share, 0)));
+            assert_eq!(turns.next(|_, _| true), Some((share, 0)));
             turns.serve(share, 0, |()| 100);
         }
         turns.queues[Class::Repair as usize][2].push_back(());

@@ -13,7 +13,7 @@ use crate::outbox::Outbox;
 use crate::outlet::Outlet;
 use crate::party::Party;
 use crate::shared::Shared;
-use crate::{Standing, lock};
+use crate::{Config, Standing, lock};
 
 /// One direction of one connection.
 pub(crate) struct Writer {
@@ -22,14 +22,15 @@ pub(crate) struct Writer {
 }
 
 impl Writer {
-    pub fn new(outbox: Arc<Outbox>, peer: Party, caller: Option<Standing>) -> Arc<Self> {
-        Arc::new(Self { outlet: Arc::new(Outlet { outbox, peer, caller, room: 0.into() }), flight: Mutex::default() })
+    pub fn new(outbox: Arc<Outbox>, peer: Party, caller: Option<Standing>, config: &Config) -> Arc<Self> {
+        let outlet = Arc::new(Outlet { outbox, peer, caller, room: Default::default() });
+        Arc::new(Self { outlet, flight: Flight::new(3 * config.liars.unwrap_or(0)).into() })
     }
 
     /// Takes the peer's word that bytes have arrived, unless they were never written.
     pub fn acknowledge(&self, ack: Ack, shared: &Shared) -> io::Result<()> {
         lock(&self.flight).acknowledge(shared.stamps.now(), ack).ok_or(io::ErrorKind::InvalidData)?;
-        if self.outlet.room.load(Relaxed) == 0 {
+        if self.outlet.is_full() {
             self.outlet.outbox.wake();
         }
         if !self.outlet.peer.is_local() {
@@ -47,9 +48,7 @@ impl Writer {
     ) -> io::Result<()> {
         loop {
             self.write_what_is_due(stream, shared).await?;
-            if self.outlet.room.load(Relaxed) == 0
-                && lock(&self.flight).silence(shared.stamps.now()) >= shared.config.stall
-            {
+            if self.outlet.is_full() && lock(&self.flight).silence(shared.stamps.now()) >= shared.config.stall {
                 return Err(io::ErrorKind::TimedOut.into());
             }
             if timeout(shared.config.idle, self.outlet.outbox.changed()).await.is_err()
@@ -67,14 +66,18 @@ impl Writer {
         let mut wire = Vec::new();
         loop {
             let stamp = shared.stamps.now();
-            let room = if self.outlet.peer.is_local() { usize::MAX } else { lock(&self.flight).room(stamp) };
-            self.outlet.room.store(room, Relaxed);
-            shared.sender.ask(&self.outlet, self.outlet.outbox.wanting_turns(room > 0));
-            for chunk in self.outlet.outbox.take_due() {
+            let mut due = self.outlet.outbox.take_due();
+            // The room is known only once all that has had its turn is counted.
+            if due.is_empty() {
+                let room = if self.outlet.peer.is_local() { [usize::MAX; _] } else { lock(&self.flight).room(stamp) };
+                self.outlet.room.iter().zip(room).for_each(|(known, room)| known.store(room, Relaxed));
+                shared.sender.ask(&self.outlet, self.outlet.outbox.wanting_turns(room));
+                due = self.outlet.outbox.take_due();
+            }
+            for chunk in due {
                 ChunkHeader { frame: chunk.header, length: chunk.bytes.len() as u16, stamp }.encode(&mut wire);
                 wire.extend_from_slice(&chunk.bytes);
-                let bytes = (ChunkHeader::SIZE + chunk.bytes.len()) as u64;
-                lock(&self.flight).note_written(stamp, bytes, chunk.header.lane().is_bulk());
+                lock(&self.flight).note_written(stamp, ChunkHeader::SIZE + chunk.bytes.len(), chunk.header.lane());
             }
             if wire.is_empty() {
                 return Ok(());
