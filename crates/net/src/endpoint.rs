@@ -204,7 +204,7 @@ impl Endpoint {
         self.call_as(peer, Class::Control, request).await
     }
 
-    /// The same, for a request of any class.
+    /// The same, for a request of any class. If a node asks, the reply is of that class too.
     pub async fn call_as(&self, peer: Peer, class: Class, request: Bytes) -> Result<Bytes, CallError> {
         let limit = self.shared.config.node.frame;
         if request.len() > limit {

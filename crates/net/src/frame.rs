@@ -31,7 +31,7 @@ pub(crate) enum Kind {
     TooLarge = 5,
     /// From the end that accepted a link: frames of a class are arriving, and [late](crate::lag).
     Lag = 6,
-    /// From the same end. The body is an [`Ack`].
+    /// From the same end, and from the other for the bulk of replies. The body is an [`Ack`].
     Ack = 7,
 }
 

@@ -8,6 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
+use ledgerline_committee::Class;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpListener;
 use tokio::task::{AbortHandle, JoinSet};
@@ -86,7 +87,7 @@ async fn serve(shared: Arc<Shared>, peer: Party, stream: impl AsyncRead + AsyncW
     let writer = Writer::new(outbox.clone(), peer, Some(shared.host.standing(&peer.key)), &shared.config);
     tokio::select! {
         ended = writer.run(&mut write, &shared, || false) => ended,
-        ended = server.run(Reader::new(read, peer, &shared).telling(&outbox)) => ended,
+        ended = server.run(Reader::new(read, peer, &shared, &outbox).telling(), &writer) => ended,
     }
 }
 
@@ -101,7 +102,7 @@ struct Server {
 }
 
 impl Server {
-    async fn run(mut self, mut reader: Reader<'_, impl AsyncRead + Unpin>) -> io::Result<()> {
+    async fn run(mut self, mut reader: Reader<'_, impl AsyncRead + Unpin>, writer: &Writer) -> io::Result<()> {
         let (shared, party) = (self.shared.clone(), self.peer);
         let (host, peer) = (shared.host.clone(), party.key);
         loop {
@@ -123,7 +124,8 @@ impl Server {
                     self.calls.remove(&frame.header.call).inspect(AbortHandle::abort);
                     self.outbox.withdraw(frame.header.call);
                 }
-                Kind::Reply | Kind::Busy | Kind::TooLarge | Kind::Lag | Kind::Ack => {
+                Kind::Ack => writer.acknowledge(frame.body, &shared)?,
+                Kind::Reply | Kind::Busy | Kind::TooLarge | Kind::Lag => {
                     return Err(io::ErrorKind::InvalidData.into());
                 }
             }
@@ -157,6 +159,8 @@ impl Server {
 
     fn start(&mut self, request: Incoming) -> io::Result<()> {
         let (call, standing, peer) = (request.header.call, request.standing, self.peer);
+        // Bulk leaves only as fast as it is acknowledged, which nobody but a node may draw out.
+        let class = if standing == Standing::Node { request.header.class } else { Class::Control };
         let limits = *self.shared.config.limits(standing);
         let mut in_flight = self.shared.requests.claim(peer, standing, limits.requests);
         let body = match request.body {
@@ -177,7 +181,7 @@ impl Server {
                 (call, too_large(call, shared.config.node.frame))
             } else if memory.grow(reply.len() + size_of::<Outgoing>(), patience).await {
                 shared.turnstiles[standing as usize].pass(peer.owner(standing), reply.len().min(MOST_CHARGED)).await;
-                (call, Outgoing::new(Kind::Reply, call, reply).holding(memory))
+                (call, Outgoing::new(Kind::Reply, call, reply).of_class(class).holding(memory))
             } else {
                 (call, busy(call))
             }

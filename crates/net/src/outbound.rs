@@ -12,7 +12,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
-use crate::frame::{Ack, Kind};
+use crate::frame::Kind;
 use crate::outbox::{Outbox, Outgoing};
 use crate::party::Party;
 use crate::reader::{Reader, Shed};
@@ -128,7 +128,7 @@ impl Link {
     }
 
     async fn take_replies(&self, stream: impl AsyncRead + Unpin, writer: &Writer, shared: &Shared) -> io::Result<()> {
-        let mut reader = Reader::new(stream, writer.outlet.peer, shared);
+        let mut reader = Reader::new(stream, writer.outlet.peer, shared, &self.outbox);
         loop {
             let Some(frame) = reader.chunk(|| Standing::Node).await? else { continue };
             let outcome = match (frame.header.kind, frame.body) {
@@ -141,8 +141,7 @@ impl Link {
                     continue;
                 }
                 (Kind::Ack, body) => {
-                    let ack = body.ok().and_then(|body| Ack::decode(body.as_ref()));
-                    ack.map_or(Ok(()), |ack| writer.acknowledge(ack, shared))?;
+                    writer.acknowledge(body, shared)?;
                     continue;
                 }
                 (Kind::Reply, Ok(body)) => Ok(body.released()),

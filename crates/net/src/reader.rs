@@ -80,20 +80,22 @@ pub(crate) struct Reader<'a, R> {
     quickest: Quickest,
     gauges: [Gauge; Class::ALL.len()],
     unacknowledged: u64,
-    /// The way back, on a link that this end accepted.
-    back: Option<&'a Outbox>,
+    /// The way back.
+    back: &'a Outbox,
+    /// Whether this end accepted the link. The other tells of nothing but bulk.
+    has_accepted: bool,
 }
 
 impl<'a, R: AsyncRead + Unpin> Reader<'a, R> {
-    pub fn new(stream: R, peer: Party, shared: &'a Shared) -> Self {
+    pub fn new(stream: R, peer: Party, shared: &'a Shared, back: &'a Outbox) -> Self {
         let (unfinished, quickest) = Default::default();
         let gauges = [Gauge::new(Instant::now()); _];
-        Self { stream, peer, shared, unfinished, quickest, gauges, unacknowledged: 0, back: None }
+        Self { stream, peer, shared, unfinished, quickest, gauges, unacknowledged: 0, back, has_accepted: false }
     }
 
-    /// Tells the peer how its frames arrive.
-    pub fn telling(self, back: &'a Outbox) -> Self {
-        Self { back: Some(back), ..self }
+    /// Tells the peer how all its frames arrive.
+    pub fn telling(self) -> Self {
+        Self { has_accepted: true, ..self }
     }
 
     /// Reads one chunk, and returns its frame if that is now whole. The link is unusable if this is dropped half way.
@@ -133,14 +135,13 @@ impl<'a, R: AsyncRead + Unpin> Reader<'a, R> {
     }
 
     fn acknowledge(&mut self, chunk: ChunkHeader, delay: Duration, frame: &Incoming) {
-        let Some(back) = self.back else { return };
         self.unacknowledged += ChunkHeader::SIZE as u64 + u64::from(chunk.length);
         let ack = Ack { bytes: self.unacknowledged, stamp: chunk.stamp, delay };
         let is_late = delay >= WORTH_AN_ACK.1 && ack.bytes >= WORTH_AN_ACK.0 / 32;
-        let is_due = frame.missing > 0 || ack.bytes >= WORTH_AN_ACK.0 || is_late;
+        let is_due = self.has_accepted && (frame.missing > 0 || ack.bytes >= WORTH_AN_ACK.0 || is_late);
         // The sender of bulk waits for it, and may be a node that this one has yet to hear of, or that a forwarder makes look local.
         if frame.header.lane().is_bulk() || (is_due && frame.standing == Standing::Node && !self.peer.is_local()) {
-            back.acknowledge(ack);
+            self.back.acknowledge(ack);
             self.unacknowledged = 0;
         }
     }
@@ -205,8 +206,8 @@ impl<'a, R: AsyncRead + Unpin> Reader<'a, R> {
         if standing == Standing::Node {
             self.shared.lags.note(self.peer.key, class, lag);
         }
-        if let Some(back) = self.back {
-            back.offer(Outgoing::new(Kind::Lag, lag.as_micros() as u64, Bytes::new()).of_class(class), NOTICES);
+        if self.has_accepted {
+            self.back.offer(Outgoing::new(Kind::Lag, lag.as_micros() as u64, Bytes::new()).of_class(class), NOTICES);
         }
     }
 }
@@ -240,7 +241,8 @@ mod tests {
     #[tokio::test]
     async fn memory_follows_the_bytes_that_came_and_not_the_length_claimed() {
         let (endpoint, wire) = (endpoint(), first_chunk(Kind::Message, 0, 64 << 20));
-        let mut reader = Reader::new(wire.as_slice(), party(&endpoint), &endpoint.shared);
+        let back = Outbox::default();
+        let mut reader = Reader::new(wire.as_slice(), party(&endpoint), &endpoint.shared, &back);
         assert!(reader.chunk(|| Standing::Node).await.unwrap().is_none());
         assert_eq!(reader.unfinished.pop_first().unwrap().1.body.unwrap().bytes.capacity(), CHUNK);
     }
@@ -248,7 +250,8 @@ mod tests {
     #[tokio::test]
     async fn a_second_frame_in_a_busy_lane_ends_the_link() {
         let (endpoint, wire) = (endpoint(), [1, 2].map(|call| first_chunk(Kind::Request, call, 2 * CHUNK)).concat());
-        let mut reader = Reader::new(wire.as_slice(), party(&endpoint), &endpoint.shared);
+        let back = Outbox::default();
+        let mut reader = Reader::new(wire.as_slice(), party(&endpoint), &endpoint.shared, &back);
         assert!(reader.chunk(|| Standing::Node).await.is_ok());
         assert!(reader.chunk(|| Standing::Node).await.is_err_and(|error| error.kind() == io::ErrorKind::InvalidData));
     }
@@ -256,7 +259,8 @@ mod tests {
     #[tokio::test]
     async fn a_request_overtaken_by_its_cancellation_is_shed() {
         let (endpoint, wire) = (endpoint(), first_chunk(Kind::Request, 1, 2 * CHUNK).repeat(2));
-        let mut reader = Reader::new(wire.as_slice(), party(&endpoint), &endpoint.shared);
+        let back = Outbox::default();
+        let mut reader = Reader::new(wire.as_slice(), party(&endpoint), &endpoint.shared, &back);
         reader.chunk(|| Standing::Node).await.unwrap();
         reader.cancel(1);
         assert_eq!(reader.chunk(|| Standing::Node).await.unwrap().unwrap().body.err(), Some(Shed::Cancelled));
@@ -269,7 +273,8 @@ mod tests {
         for _ in 0..20_000 {
             let mut wire = whole.clone();
             wire[coins.below(whole.len() as u64) as usize] = coins.bytes::<1>()[0];
-            let mut reader = Reader::new(wire.as_slice(), party(&endpoint), &endpoint.shared);
+            let back = Outbox::default();
+            let mut reader = Reader::new(wire.as_slice(), party(&endpoint), &endpoint.shared, &back);
             while let Ok(frame) = reader.chunk(|| Standing::Stranger).await {
                 if let Some(Incoming { header, body: Ok(body), .. }) = frame {
                     assert_eq!(body.bytes.len(), header.length as usize);

@@ -4,7 +4,7 @@
 //! the kernel or the modem. Turns go by start-time fair queueing (Goyal, Vin and Cheng, 1996): first among classes, by weight,
 //! then evenly among a class's bands of length, and then to each peer in turn. A class or band that sends little waits for one
 //! chunk. Replies count as three more classes, by the caller's standing, so no caller can take more than that share.
-//! While a job is sending, the bulk of less urgent classes is also [held back](crate::yielding).
+//! The bulk of repairs and background work keeps its class even in a reply, and is [held back](crate::yielding) while a job is sending.
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, Weak};
@@ -71,7 +71,8 @@ impl Sender {
         }
         let mut line = lock(&self.line);
         for lane in lanes {
-            let share = outlet.caller.map_or(lane.class as usize, |standing| Class::ALL.len() + standing as usize);
+            let caller = outlet.caller.filter(|_| !lane.yields());
+            let share = caller.map_or(lane.class as usize, |standing| Class::ALL.len() + standing as usize);
             line.waiting.queues[share][lane.band].push_back((Arc::downgrade(outlet), lane));
         }
         if self.give_turns(&mut line).is_some_and(|next| line.alarm.is_none_or(|alarm| next < alarm)) {
@@ -128,8 +129,8 @@ impl Sender {
                 }
                 return Some(line.free);
             }
-            if share == Class::Job as usize {
-                line.throttle.note_job(now);
+            if let Some(&class) = Class::ALL.get(share) {
+                line.throttle.note_turn(now, class);
             }
             let part = left_to_yielders.filter(|_| yields(share, band));
             let fraction = line.waiting.fraction_of_one(share) * part.unwrap_or(1.0);

@@ -12,6 +12,7 @@ use crate::frame::{Ack, ChunkHeader};
 use crate::outbox::Outbox;
 use crate::outlet::Outlet;
 use crate::party::Party;
+use crate::reader::{Body, Shed};
 use crate::shared::Shared;
 use crate::{Config, Standing, lock};
 
@@ -28,12 +29,14 @@ impl Writer {
     }
 
     /// Takes the peer's word that bytes have arrived, unless they were never written.
-    pub fn acknowledge(&self, ack: Ack, shared: &Shared) -> io::Result<()> {
+    pub fn acknowledge(&self, body: Result<Body, Shed>, shared: &Shared) -> io::Result<()> {
+        let Some(ack) = body.ok().and_then(|body| Ack::decode(body.as_ref())) else { return Ok(()) };
         lock(&self.flight).acknowledge(shared.stamps.now(), ack).ok_or(io::ErrorKind::InvalidData)?;
         if self.outlet.is_full() {
             self.outlet.outbox.wake();
         }
-        if !self.outlet.peer.is_local() {
+        // Anybody may call, so only those whom this end has chosen have a say in its rate.
+        if !self.outlet.peer.is_local() && self.outlet.caller.is_none() {
             shared.sender.acknowledge(shared.stamps.now(), self.outlet.peer.key, ack);
         }
         Ok(())

@@ -5,28 +5,33 @@
 
 use std::time::Duration;
 
-use ledgerline_committee::Yielding;
+use ledgerline_committee::{Class, Yielding};
 use tokio::time::Instant;
 
-/// For how long after its last frame a job counts as sending. That spans a proof, or a trip through the log.
+/// For how long after its last frame a class counts as sending. That spans a proof, or a trip through the log.
 const LINGER: Duration = Duration::from_millis(1500);
 
 /// The part of the line that is left to [those who yield](crate::frame::Lane::yields).
 pub(crate) struct Throttle {
     job_until: Instant,
-    /// For how much longer they will make do with the least share, as of `reckoned`.
+    repair_until: Instant,
+    /// For how much longer repairs will make do with the least share, as of `reckoned`.
     allowance: Duration,
     reckoned: Instant,
 }
 
 impl Throttle {
     pub fn new(now: Instant) -> Self {
-        Self { job_until: now, allowance: Yielding::ALLOWANCE, reckoned: now }
+        Self { job_until: now, repair_until: now, allowance: Yielding::ALLOWANCE, reckoned: now }
     }
 
-    pub fn note_job(&mut self, now: Instant) {
+    pub fn note_turn(&mut self, now: Instant, class: Class) {
         self.reckon(now);
-        self.job_until = now + LINGER;
+        match class {
+            Class::Job => self.job_until = now + LINGER,
+            Class::Repair => self.repair_until = now + LINGER,
+            _ => {}
+        }
     }
 
     /// `None` if they may have it all.
@@ -36,7 +41,7 @@ impl Throttle {
     }
 
     fn reckon(&mut self, now: Instant) {
-        let busy = self.job_until.min(now) - self.reckoned;
+        let busy = self.job_until.min(self.repair_until).min(now) - self.reckoned;
         let earned = (now - self.reckoned - busy).mul_f64(Yielding::EARNED);
         self.allowance = (self.allowance.saturating_sub(busy) + earned).min(Yielding::ALLOWANCE);
         self.reckoned = now;
@@ -54,8 +59,9 @@ mod tests {
         let shares = (0..864_000).map(|tenth| {
             let now = start + Duration::from_millis(100) * tenth;
             if tenth % 3000 < 10 * busy {
-                throttle.note_job(now);
+                throttle.note_turn(now, Class::Job);
             }
+            throttle.note_turn(now, Class::Repair);
             throttle.share(now).unwrap_or(1.0)
         });
         shares.sum::<f64>() / 864_000.0
@@ -72,11 +78,19 @@ mod tests {
     }
 
     #[test]
+    fn jobs_that_meet_no_repair_spend_no_allowance() {
+        let start = Instant::now();
+        let (mut throttle, later) = (Throttle::new(start), |seconds| start + Duration::from_secs(seconds));
+        (0..1000).for_each(|second| throttle.note_turn(later(second), Class::Job));
+        assert_eq!(throttle.share(later(1000)), Some(0.1));
+    }
+
+    #[test]
     fn a_job_has_most_of_the_line_until_soon_after_its_last_frame() {
         let start = Instant::now();
         let mut throttle = Throttle::new(start);
         assert_eq!(throttle.share(start), None);
-        throttle.note_job(start);
+        throttle.note_turn(start, Class::Job);
         assert_eq!([LINGER / 2, LINGER].map(|later| throttle.share(start + later)), [Some(0.1), None]);
     }
 }

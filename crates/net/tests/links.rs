@@ -257,6 +257,33 @@ async fn an_urgent_class_overtakes_a_backlog_which_still_gets_its_share() {
 }
 
 #[tokio::test]
+async fn a_repair_leaves_a_job_more_of_the_line_than_their_weights_would() {
+    let (mut server, capped) =
+        (Server::start(Config::default()), Config { upload: 400_000.try_into().ok(), ..Config::default() });
+    let node = Endpoint::new(&key(NODE), capped, echo().0);
+    for class in [Class::Job, Class::Repair] {
+        (0..60).for_each(|_| node.send_as(server.peer, class, vec![class as u8; 5000].into(), None));
+    }
+    let mut repairs = 0;
+    for _ in 0..60 {
+        repairs += usize::from(server.next().await.1[0] == Class::Repair as u8);
+    }
+    assert!((1..15).contains(&repairs), "{repairs}");
+}
+
+#[tokio::test]
+async fn a_reply_to_a_node_is_of_its_requests_class() {
+    let server = Server::start(Config { upload: 400_000.try_into().ok(), ..Config::default() });
+    let (node, mut calls) = (Endpoint::client(&key(NODE)), tokio::task::JoinSet::new());
+    for class in [[Class::Background; 20], [Class::Control; 20]].concat() {
+        let node = node.clone();
+        calls.spawn(async move { (class, node.call_as(server.peer, class, pattern(10_000)).await.unwrap()) });
+        until(|| server.endpoint.traffic().received >= 10_000 * calls.len() as u64).await;
+    }
+    assert_eq!(calls.join_all().await.pop(), Some((Class::Background, pattern(10_000))));
+}
+
+#[tokio::test]
 async fn a_restarted_peer_fails_old_calls_and_answers_new_ones() {
     let (server, node) = (Server::start(Config::default()), Endpoint::client(&key(NODE)));
     let waiting = server.hang(&node).await;
