@@ -56,4 +56,4 @@ The kernel already bounds each peer: a lane gets its next turn only when its soc
 
 ## Left
 
-Bulk to t peers or fewer is never slowed. Many senders to one receiver can still overflow its downlink. The council's links are not paced, and have only the short queue for headroom. Clients leave the rate to TCP.
+Bulk to t peers or fewer is never slowed. Many senders to one receiver could still overflow its downlink, until [each link had a window](repairs-that-give-way.md). The council's links are not paced, and have only the short queue for headroom. Clients leave the rate to TCP.

@@ -13,4 +13,6 @@
 **Partly fixed** by [a bound on each link](H10-rescue-carried-twice.md#a-bound-on-what-each-link-has-on-its-way), which needs nobody's word but that peer's. In its model one link fills lines of 60 kbit/s to 48 Mbit/s, and never queues for 3 s.
 That is far from the 100 ms that the rate gives. A shorter bound would give way to others' queues in the modem. Replies are not acknowledged, and so not bounded.
 
+**Fixed for jobs, repairs and background work** by [a window that follows each link's delay](../repairs-that-give-way.md), which also covers their replies to nodes. Uploads, rescues and other replies are as above.
+
 **Test.** `a_sender_slows_down_for_a_queue_that_only_t_peers_report` in `net/src/rate/tests.rs`, which is expected to fail.
