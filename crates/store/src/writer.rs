@@ -8,6 +8,9 @@ use crate::vault::{Cipher, Partial, Vault};
 
 /// Pieces are gathered until there is this much to write.
 const BUFFER: usize = 256 << 10;
+/// A long file is synced each time that it has grown by this much. Every other sync on the disk waits behind its own, and drivers
+/// and the log wait for those. See journal/repairs-that-give-way.md.
+const UNSYNCED: u64 = 4 << 20;
 
 pub(crate) struct Writer {
     partial: Partial,
@@ -55,8 +58,12 @@ impl Writer {
 
     fn flush(&mut self) -> Result<(), Error> {
         self.partial.file.write(self.written, &self.buffer)?;
+        let before = self.written;
         self.written += self.buffer.len() as u64;
         self.buffer.clear();
+        if before / UNSYNCED < self.written / UNSYNCED {
+            self.partial.file.sync()?;
+        }
         Ok(())
     }
 }

@@ -168,3 +168,14 @@ fn a_segment_that_cannot_say_what_it_holds_is_set_aside_until_the_store_is_erase
     store.erase().unwrap();
     assert!(disk.names("").is_empty());
 }
+
+#[test]
+fn a_long_file_is_synced_as_it_grows() {
+    let (disk, (tell, told)) = (FaultyDisk::default(), std::sync::mpsc::channel());
+    let (store, watched) = (disk.store().unwrap(), disk.clone());
+    disk.at_next_file_sync(move || tell.send(watched.unsynced_bytes()).unwrap());
+    let sample = Sample::new(0, 0, 400_000);
+    sample.save(&store).unwrap();
+    assert!(told.recv().unwrap() < 5 << 20);
+    read_back(&store, &[sample]).unwrap();
+}

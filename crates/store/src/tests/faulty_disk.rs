@@ -109,6 +109,11 @@ impl FaultyDisk {
         edit(&mut state.files[file].now)
     }
 
+    /// The bytes that files have grown by since they were synced.
+    pub fn unsynced_bytes(&self) -> usize {
+        lock(&self.0).files.iter().map(|file| file.now.len().saturating_sub(file.synced.len())).sum()
+    }
+
     /// Whether `bytes` are durably in any file that ever was, deleted or not.
     pub fn bears_trace_of(&self, bytes: &[u8]) -> bool {
         lock(&self.0).files.iter().any(|file| file.synced.windows(bytes.len()).any(|window| window == bytes))
