@@ -19,6 +19,11 @@ use crate::window::Window;
 const QUEUE: Duration = Duration::from_secs(1);
 /// The bytes that a link may always have on their way. Four times as many still jam a line of 150 kbit/s.
 const LEAST: usize = 4 << 10;
+/// A link that has had more on its way with no queue to speak of may always have as much again, up to this.
+const MOST_PROVEN: usize = 64 << 10;
+const NO_QUEUE: Duration = Duration::from_millis(30);
+/// A queue as long as this shows that the line is no longer what it was.
+const LONG_QUEUE: Duration = Duration::from_millis(250);
 
 /// Times are those of the stamps.
 pub(crate) struct Flight {
@@ -35,6 +40,7 @@ pub(crate) struct Flight {
     credit: usize,
     acknowledged: Duration,
     round_trip: Duration,
+    proven: usize,
 }
 
 struct Chunk {
@@ -42,6 +48,8 @@ struct Chunk {
     end: u64,
     bytes: usize,
     class: Class,
+    /// The bulk that was on its way with it.
+    among: usize,
 }
 
 impl Flight {
@@ -57,12 +65,13 @@ impl Flight {
             credit: 0,
             acknowledged: Duration::ZERO,
             round_trip: Duration::ZERO,
+            proven: 0,
         }
     }
 
     /// How many more bytes of each class's bulk may leave.
     pub fn room(&self, now: Duration) -> [usize; Class::ALL.len()] {
-        let room = (LEAST + self.credit_at(now)).saturating_sub(self.bulk);
+        let room = (self.proven.clamp(LEAST, MOST_PROVEN) + self.credit_at(now)).saturating_sub(self.bulk);
         self.windows.each_ref().map(|window| window.as_ref().map_or(room, |window| room.min(window.room())))
     }
 
@@ -78,7 +87,7 @@ impl Flight {
         self.written += bytes as u64;
         if lane.is_bulk() {
             self.bulk += bytes;
-            self.chunks.push_back(Chunk { end: self.written, bytes, class: lane.class });
+            self.chunks.push_back(Chunk { end: self.written, bytes, class: lane.class, among: self.bulk });
             self.windows[lane.class as usize].iter_mut().for_each(|window| window.note_written(bytes));
         }
     }
@@ -87,9 +96,15 @@ impl Flight {
     pub fn acknowledge(&mut self, now: Duration, ack: Ack) -> Option<()> {
         self.arrived = self.arrived.checked_add(ack.bytes).filter(|&arrived| arrived <= self.written)?;
         (self.credit, self.acknowledged, self.since) = (self.credit_at(now), now, now);
-        while let Some(Chunk { bytes, class, .. }) = self.chunks.pop_front_if(|chunk| chunk.end <= self.arrived) {
+        while let Some(Chunk { bytes, class, among, .. }) = self.chunks.pop_front_if(|chunk| chunk.end <= self.arrived)
+        {
             self.bulk -= bytes;
             self.credit += bytes;
+            if ack.delay <= NO_QUEUE {
+                self.proven = self.proven.max(among);
+            } else if ack.delay >= LONG_QUEUE {
+                self.proven = 0;
+            }
             self.windows[class as usize].iter_mut().for_each(|window| window.acknowledge(now, ack, bytes));
         }
         self.round_trip = QUEUE.min(now.saturating_sub(ack.stamp).saturating_sub(ack.delay));
@@ -139,12 +154,16 @@ mod tests {
     }
 
     #[test]
-    fn a_link_that_has_rested_begins_anew() {
+    fn a_link_that_has_rested_begins_with_what_it_has_carried_without_a_queue() {
         let mut flight = Flight::new(21);
-        flight.note_written(MS, 1 << 20, BULK);
-        flight.acknowledge(60 * MS, Ack { bytes: 1 << 20, stamp: MS, delay: Duration::ZERO }).unwrap();
-        assert!(flight.room(100 * MS)[RESCUE] > 1 << 19);
-        assert_eq!(flight.room(20_000 * MS), Flight::new(21).room(MS));
+        let bursts = [(30_000, 100, LEAST), (20_000, 5, 20_000), (1 << 20, 5, MOST_PROVEN), (1 << 20, 300, LEAST)];
+        for (minute, (bytes, delay_ms, then)) in (0..).zip(bursts) {
+            let (stamp, delay) = (minute * 60_000 * MS, delay_ms * MS);
+            flight.note_written(stamp, bytes, BULK);
+            flight.acknowledge(stamp + 60 * MS + delay, Ack { bytes: bytes as u64, stamp, delay }).unwrap();
+            assert!(flight.room(stamp + 400 * MS)[RESCUE] > bytes / 2);
+            assert_eq!(flight.room(stamp + 20_000 * MS)[RESCUE], then);
+        }
     }
 
     #[test]
