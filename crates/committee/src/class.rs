@@ -44,9 +44,7 @@ impl Class {
 pub struct Yielding;
 
 impl Yielding {
-    /// What they keep at first.
-    pub const LEAST_SHARE: f64 = 0.1;
-    /// For how long at a stretch. Unbroken jobs at that share would make a loss certain.
+    /// For how long at a stretch repairs make do with their [least share](Self::least_share). Unbroken jobs at that share would make a loss certain.
     pub const ALLOWANCE: Duration = Duration::from_secs(90);
     /// The seconds of it that come back in each with no job.
     pub const EARNED: f64 = 0.25;
@@ -56,9 +54,15 @@ impl Yielding {
     /// A repair yields only while its committee lacks no more members than this.
     pub const MOST_LACKING: usize = 3;
 
-    /// The parts of the time, each with its share, if jobs send for the part `busy`.
-    pub fn shares(busy: f64) -> [(f64, f64); 3] {
+    /// What they keep at first of a line of so many bytes a second: a tenth, and more of a narrow one. There a repair's timeouts
+    /// are long already, and they grow with its waits.
+    pub fn least_share(rate: f64) -> f64 {
+        (0.1 * USUAL_RATE as f64 / rate).clamp(0.1, Self::SHARE)
+    }
+
+    /// The parts of the time, each with its share of such a line, if jobs send for the part `busy`.
+    pub fn shares(rate: f64, busy: f64) -> [(f64, f64); 3] {
         let allowed = busy.min((1.0 - busy) * Self::EARNED);
-        [(1.0 - busy, 1.0), (allowed, Self::LEAST_SHARE), (busy - allowed, Self::SHARE)]
+        [(1.0 - busy, 1.0), (allowed, Self::least_share(rate)), (busy - allowed, Self::SHARE)]
     }
 }

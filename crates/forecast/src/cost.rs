@@ -89,7 +89,8 @@ impl Cost {
         let (parcels, parts) = (sent_for_each(scenario), elements / PART);
         let handoff_bytes = parts * PART * parcels * ELEMENT_BYTES * OVERHEAD;
         let seconds = |busy: f64| {
-            let speeds = Yielding::shares(busy).map(|(time, share)| time / seconds_a_part(scenario, share));
+            let speeds = Yielding::shares(scenario.link_mbit * 1e6 / 8.0, busy)
+                .map(|(time, share)| time / seconds_a_part(scenario, share));
             let moving = parts / speeds.iter().sum::<f64>();
             // A newcomer fetches the papers too.
             let fetching = mbit(papers_bytes) / scenario.link_mbit;

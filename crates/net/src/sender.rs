@@ -10,7 +10,7 @@ use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
-use ledgerline_committee::{Class, PublicKey, USUAL_RATE};
+use ledgerline_committee::{Class, PublicKey, USUAL_RATE, Yielding};
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
 
@@ -115,7 +115,7 @@ impl Sender {
     /// Returns when to go on, if some are left waiting.
     fn give_turns(&self, line: &mut Line) -> Option<Instant> {
         let (now, rate) = (Instant::now(), self.rate_of(line));
-        let left_to_yielders = line.throttle.share(now);
+        let left_to_yielders = rate.and_then(|rate| line.throttle.share(now, rate));
         loop {
             let are_held = left_to_yielders.is_some() && line.free_to_yielders > now;
             let Some((share, band)) = line.waiting.next(|share, band| !(are_held && yields(share, band))) else {
@@ -133,7 +133,8 @@ impl Sender {
                 line.throttle.note_turn(now, class);
             }
             let part = left_to_yielders.filter(|_| yields(share, band));
-            let fraction = line.waiting.fraction_of_one(share) * part.unwrap_or(1.0);
+            // The least share does not last, and a lag that is foreseen lengthens timeouts for twice as long again.
+            let fraction = line.waiting.fraction_of_one(share) * part.map_or(1.0, |_| Yielding::SHARE);
             let bytes = line.waiting.serve(share, band, |(outlet, lane)| {
                 let Some(outlet) = outlet.upgrade() else { return 0 };
                 let enough = chunk_at(rate.unwrap_or(USUAL_RATE as f64)).min(outlet.longest_turn(lane));

@@ -34,10 +34,14 @@ impl Throttle {
         }
     }
 
-    /// `None` if they may have it all.
-    pub fn share(&mut self, now: Instant) -> Option<f64> {
+    /// Of a line of so many bytes a second. `None` if they may have it all.
+    pub fn share(&mut self, now: Instant, rate: f64) -> Option<f64> {
         self.reckon(now);
-        (now < self.job_until).then_some(if self.allowance.is_zero() { Yielding::SHARE } else { Yielding::LEAST_SHARE })
+        (now < self.job_until).then_some(if self.allowance.is_zero() {
+            Yielding::SHARE
+        } else {
+            Yielding::least_share(rate)
+        })
     }
 
     fn reckon(&mut self, now: Instant) {
@@ -52,6 +56,8 @@ impl Throttle {
 mod tests {
     use super::*;
 
+    const HOME: f64 = ledgerline_committee::USUAL_RATE as f64;
+
     /// The mean share over a day in which a job sends for the first so many seconds of every 300.
     fn mean_share(busy: u32) -> f64 {
         let start = Instant::now();
@@ -62,7 +68,7 @@ mod tests {
                 throttle.note_turn(now, Class::Job);
             }
             throttle.note_turn(now, Class::Repair);
-            throttle.share(now).unwrap_or(1.0)
+            throttle.share(now, HOME).unwrap_or(1.0)
         });
         shares.sum::<f64>() / 864_000.0
     }
@@ -71,7 +77,7 @@ mod tests {
     fn repairs_get_what_the_forecast_counts_on_however_much_jobs_send() {
         for busy in [0, 10, 45, 75, 150, 290, 300] {
             let expected: f64 =
-                Yielding::shares(f64::from(busy) / 300.0).iter().map(|(time, share)| time * share).sum();
+                Yielding::shares(HOME, f64::from(busy) / 300.0).iter().map(|(time, share)| time * share).sum();
             assert!((mean_share(busy) - expected).abs() < 0.01, "{busy}: {}, not {expected}", mean_share(busy));
         }
         assert!(mean_share(300) > 0.33);
@@ -82,15 +88,20 @@ mod tests {
         let start = Instant::now();
         let (mut throttle, later) = (Throttle::new(start), |seconds| start + Duration::from_secs(seconds));
         (0..1000).for_each(|second| throttle.note_turn(later(second), Class::Job));
-        assert_eq!(throttle.share(later(1000)), Some(0.1));
+        assert_eq!(throttle.share(later(1000), HOME), Some(0.1));
     }
 
     #[test]
     fn a_job_has_most_of_the_line_until_soon_after_its_last_frame() {
         let start = Instant::now();
         let mut throttle = Throttle::new(start);
-        assert_eq!(throttle.share(start), None);
+        assert_eq!(throttle.share(start, HOME), None);
         throttle.note_turn(start, Class::Job);
-        assert_eq!([LINGER / 2, LINGER].map(|later| throttle.share(start + later)), [Some(0.1), None]);
+        assert_eq!([LINGER / 2, LINGER].map(|later| throttle.share(start + later, HOME)), [Some(0.1), None]);
+    }
+
+    #[test]
+    fn a_repair_keeps_more_of_a_narrow_line() {
+        assert_eq!([20.0, 0.5, 0.01].map(|it| Yielding::least_share(it * HOME)), [0.1, 0.2, Yielding::SHARE]);
     }
 }

@@ -259,10 +259,10 @@ async fn an_urgent_class_overtakes_a_backlog_which_still_gets_its_share() {
 #[tokio::test]
 async fn a_repair_leaves_a_job_more_of_the_line_than_their_weights_would() {
     let (mut server, capped) =
-        (Server::start(Config::default()), Config { upload: 400_000.try_into().ok(), ..Config::default() });
+        (Server::start(Config::default()), Config { upload: 6_250_000.try_into().ok(), ..Config::default() });
     let node = Endpoint::new(&key(NODE), capped, echo().0);
     for class in [Class::Job, Class::Repair] {
-        (0..60).for_each(|_| node.send_as(server.peer, class, vec![class as u8; 5000].into(), None));
+        (0..60).for_each(|_| node.send_as(server.peer, class, vec![class as u8; 60_000].into(), None));
     }
     let mut repairs = 0;
     for _ in 0..60 {
