@@ -35,10 +35,9 @@ fn a_median_takes_one_round_while_it_stays_near_the_last_and_is_found_when_it_ha
     let network = Cooperative::up(&format!("{sizes} --cities {}", cities.path().display()));
     load(&network, "lima", 1000..5801);
     load(&network, "oslo", 2000..2013);
+    eventually("there is a summary", || network.status()["partitions"][0]["summarised"] != 0);
     assert_eq!(ask(&network), (json!([["lima", 3400], ["oslo", 2006]]), true));
-    eventually("the summary is made, and has served", || {
-        ask(&network) == (json!([["lima", 3400], ["oslo", 2006]]), false)
-    });
+    eventually("the last answer has served", || ask(&network) == (json!([["lima", 3400], ["oslo", 2006]]), false));
 
     load(&network, "lima", 9000..9020);
     assert_eq!(ask(&network), (json!([["lima", 3410], ["oslo", 2006]]), false));
