@@ -116,9 +116,10 @@ export function journeys(stage: Stage) {
       "--map started_at=When:month-first --set pay_has_tips=no --set clock=24-hour " +
       "--ignore Notes --set leave_out=5 --set service:Lyft=ride";
     const lines = await stage.network.run("contribute", `${EXPORTS}/own.csv`, "--key", key, ...told.split(" "));
+    const { range } = lines.at(-1);
     assert.deepEqual(lines.slice(-2), [
       { event: "read", trips: 4, skipped: 5 },
-      { driver_id: "", first_row: 0, rows: 4, position, pseudonym },
+      { driver_id: "", first_row: 0, rows: 4, position, pseudonym, range },
     ]);
   });
 
