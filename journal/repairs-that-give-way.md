@@ -80,8 +80,13 @@ A long file is now synced every 4 MB, as with RocksDB's `bytes_per_sync`.
   Then they get a third, as they did by their weights, so unbroken jobs cost a repair a minute more than before. Frames set it off and not the log, so a job that awaits a batch does not slow its delivery.
 - **A committee that lacks over three members** sends its repairs as rescues, which nothing holds back. Its jobs and receipts are then no better off than before.
 - **A reply to a node has its request's class,** and is acknowledged like any bulk. Fragments travel in replies, and would have passed all of the above.
+- **A link that has rested** begins with as much as it has had on its way with no queue, up to 64 kB, and no longer with 4. In the simulator a median among 7 took 3.69 to 3.79 s for 3.89, but 3.69 to 4.24 with a bound of 16 kB,
+  so that is within the noise. On real TCP a flat 32 kB made no difference among 22 (11.4 s, for 11.3 and 11.8), perhaps since the kernel itself begins again at 14 kB, which only root can change.
 
-RESULTS
+## What it costs
+
+`plan` now counts the tenth. With jobs running for a quarter of the time a repair takes 5% longer, and committees of 22 lose a partition with a chance of 0.011% a year, for 0.0099%. Unbroken jobs cost what they did.
+An idle repair uses 75 to 86% of the link where it used 88, of which some was sent twice. Nothing is added on the wire but the acknowledgements of smaller chunks.
 
 ## Wrong guesses
 
@@ -94,6 +99,15 @@ RESULTS
 - **That all bulk on a link could count against one window.** A job's backlog would then have starved a repair for good. Each class counts its own.
 - **That the pacer needed no change.** It raises its rate until it sees a queue, and the windows now keep that from it. So only a repair that has kept it busy for a whole round counts as wanting more. This was found by reading.
 - **That every job should spend the allowance.** Five jobs in a row, before the repair had begun, left none, and the next took 30 s for 26. Only a repair that is held back spends it now.
+- **That a tenth would do on any line.** At 500 kbit/s a handoff whose senders had restarted took 119 to 211 s, for 59 to 100, and failed its test. Timeouts are four times the lag, and a lag is remembered for twice its length.
+  Foreseeing lags as if at a third gave 117 to 153 s. Leaving a repair 5 Mbit/s, or a third if that is less, gave 65 to 111. Both are in.
+
+## Tests that changed
+
+- The expected failure of a job beside a repair now passes, unchanged, and is an ordinary test.
+- The expected failure of a job that no epoch is long enough for (K20) had been marginal at 140 kbit/s, and none of 16 seeds showed it any more. It now has 90, where three of three do, and the job still ends without handoffs.
+- None was changed for this: at 150 kbit/s, 3 of 24 slow rescues were carried twice on one build, and one of them did not end in time. The build before had none in 12, and an earlier one had one in 24. They went the same way with the throttle off,
+  and a rescue has no window, so we take it for [the known fault](bugs/H10-rescue-carried-twice.md) and chance. That is not shown. The test passed on the next build.
 
 ## Left
 

@@ -2,7 +2,7 @@
 //!
 //! The [rate](crate::rate) is a guess until the line has been filled, and knows nothing of a queue that few peers see, such as
 //! at a downlink. What is written cannot be overtaken, and on a narrow line the kernel's buffers alone hold most of a minute.
-//! So a link has no more on its way than its peer has lately acknowledged, and a little to begin with. That doubles in each
+//! So a link has no more on its way than its peer has lately acknowledged, and to begin with a little, or what it has carried with ease. That doubles in each
 //! round trip, as in TCP's slow start, until the queue is [`QUEUE`] long. A peer can slow its own link by it, and no other.
 //!
 //! Within that bound, the less urgent classes each have a [`Window`].
