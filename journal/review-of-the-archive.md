@@ -80,7 +80,7 @@ A recall reads one stripe of many objects, and can be made a hundred times deare
 
 **Done,** by neither of the review's ways. Suspecting a group would let one rotten disk in each put everybody last. A tree over the shards would change the format, and cost each signer 131,072 short hashes an object.
 But a fragment's hash is BLAKE3's, which *is* a tree, over chunks of 1 KiB. So after a failure the reader asks for the same shards with the subtrees beside them (`slice.rs`), and no stored byte has changed.
-With one liar, a driver's part of an object of 4.7 MB now costs 670 kB in all, where it cost the object. The request for a whole fragment is gone.
+With one liar, a driver's part of an object of 4.7 MB cost 670 kB in all, where it cost the object. The request for a whole fragment is gone.
 
 ### 8. `hand_on` lets a node delete the only copy
 

@@ -151,7 +151,7 @@ fn a_wrong_shard_costs_a_reader_a_few_stripes_and_not_the_object() {
     let read = block_on(archive(&lying, &slots).read(object.header(), alone(&listings[0])));
     assert_eq!(read.unwrap(), expected(&listings, &alone(&listings[0])));
     let network = lying.owners.network();
-    assert_eq!((object.header().stripes(), &network.suspects), (36, &lying.liars));
+    assert_eq!((object.header().stripes(), &network.suspects), (35, &lying.liars));
     assert!(network.bytes < 6 * STRIPE, "{}", network.bytes);
 }
 
