@@ -26,8 +26,8 @@ The pacer could not help: it spares a sender's own uplink, and must not slow dow
 
 ## What was tried
 
-All of these are on the branch `repair-courtesy-trials`, with switches that running nodes read again, so that one repair serves several trials. Its `trial/sweep` runs them.
-Each row is 20 s of that repair and 16 receipts, once, on 32 otherwise idle cores. The last column is of bare endpoints that send as a repair does: the time of 20 steps
+All of these are in [a patch](repairs-that-give-way.patch) to `e263ef8d`, with switches that running nodes read again, so that one repair serves several trials. Its `trial/sweep` runs them. The rows of 600,000 trips are of the chosen code, with like switches.
+Each row is 20 s of that repair and about 16 receipts, once, on 32 otherwise idle cores. The last column is of bare endpoints that send as a repair does: the time of 20 steps
 in which all 22 wait for all, which is 0.62 s on idle links. That ran on four cores of a busy machine.
 
 | By itself | Receipts: median; worst | Link, % | Dropped, % | 20 steps, s |
@@ -70,14 +70,14 @@ A job's own bulk overflows downlinks too, and a receipt's p99 is then that of th
 With queues short, 9 of 128 receipts in a repair still took 1.8 to 2.9 s, though no frame of theirs was 0.15 s late. Timing each stage at each member showed two stalls of half a second: in writing the batch,
 at all members together, and between submitting it and its block. Both are syncs. A repair's loads are merged into files of up to 256 MB, which were synced once, at their end, and every other sync
 on the disk waited behind that. The benchmark makes it worse, since 22 nodes share one disk and merge at the same moment, but a volunteer's slower disk would do the same alone.
-A long file is now synced every 4 MB, as with RocksDB's `bytes_per_sync`.
+That the merges are to blame is inferred from the code. A long file is now synced every 4 MB, as with RocksDB's `bytes_per_sync`. **What that gains among 22 has not been measured,** so the p99 of 2 s is not shown.
 
 ## What was chosen
 
 - **A window for each class on each link** (`net/src/window.rs`). Jobs bear 25 ms, repairs 7 and background work 4, beyond a chunk's own time. So each gives way to the one before it at whichever line is the narrow one. Uploads and rescues have none.
 - **An assured rate under each window:** a half, a third and a twentieth of a usual line, over all a committee's links. Wi-Fi, a busy receiver or a household's downloads also cause delay, and a pure scavenger would starve there.
 - **A throttle** (`net/src/yielding.rs`). For 1.5 s after a job's frame, repairs and background work get a tenth of the line. That lasts for 90 s of repairs at most, and a second of it comes back in four without.
-  Then they get a third, as they did by their weights, so unbroken jobs cost a repair a minute more than before. Frames set it off and not the log, so a job that awaits a batch does not slow its delivery.
+  Then they get a third, as they did by their weights, so unbroken jobs cost a repair a minute more than before. Frames set it off and not the log, so a job that awaits a batch in silence does not slow its delivery. Background work by itself spends no allowance, and has a tenth for as long as jobs go on, about as by its weight.
 - **A committee that lacks over three members** sends its repairs as rescues, which nothing holds back. Its jobs and receipts are then no better off than before.
 - **A reply to a node has its request's class,** and is acknowledged like any bulk. Fragments travel in replies, and would have passed all of the above.
 - **A link that has rested** begins with as much as it has had on its way with no queue, up to 64 kB, and no longer with 4. In the simulator a median among 7 took 3.69 to 3.79 s for 3.89, but 3.69 to 4.24 with a bound of 16 kB,
@@ -111,4 +111,4 @@ An idle repair uses 75 to 86% of the link where it used 88, of which some was se
 
 ## Left
 
-A line that is narrower than the assured rates together still gets a queue, of up to 400 ms. The council's links, and a client's, have no window. Repairs and jobs compute at one priority, since a lower one for repairs showed no gain.
+A line that is narrower than the assured rates together still gets a queue, of up to 400 ms. A job's roll calls set the throttle off too, so one that keeps calling while it awaits a batch holds that to the same shares. The council's links, and a client's, have no window. Repairs and jobs compute at one priority, since a lower one for repairs showed no gain.
