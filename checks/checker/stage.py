@@ -23,6 +23,7 @@ class Stage:
         self.network, self.clients, self.record, self.rng = network, clients, clients.record, rng
         self.forgetful = set()  # the nodes that have ever lost some of their disk
         self._drivers = itertools.count()
+        self._spared_in = {}  # for each node that a committee has done without, the epoch in which it first did
 
     def linger(self, most=2.0):
         time.sleep(self.rng.uniform(0, most))
@@ -111,16 +112,23 @@ class Stage:
             raise Stuck
         return done.stdout
 
+    def may_spare(self, nodes: set[int], epoch: int) -> bool:
+        """Whether one committee may do without some members that are gone. It may only until the epoch ends."""
+        few = len(nodes) <= self.network.settings.spare_seats
+        return few and all(self._spared_in.setdefault(node, epoch) == epoch for node in nodes)
+
     def demand_holders(self):
         """Each partition must be seen with n holders, less the vanished member that a large one may do without. Under load that need not be at the same moment."""
         short = {partition["id"]: None for partition in self.network.status()["partitions"]}
 
         def all_seen():
-            settings, nodes = self.network.settings, self.network.nodes() if self.network.down else {}
-            gone = {nodes[index]["id"] for index in self.network.down}
-            for partition in self.network.status()["partitions"]:
-                lacking = set(partition["members"]) - set(partition["holders"])
-                if lacking <= gone and len(lacking) <= settings.spare_seats:
+            nodes, status = self.network.nodes() if self.network.down else {}, self.network.status()
+            gone = {nodes[index]["id"]: index for index in self.network.down}
+            for partition in status["partitions"]:
+                members = set(partition["members"])
+                lacking = members - set(partition["holders"])
+                is_full = len(members) == self.network.settings.committee and lacking <= gone.keys()
+                if is_full and self.may_spare({gone[member] for member in lacking}, status["epoch"]):
                     short.pop(partition["id"], None)
                 elif partition["id"] in short:
                     short[partition["id"]] = len(partition["holders"])
@@ -133,8 +141,8 @@ class Stage:
 
     def demand_unseated(self, gone):
         def seated():
-            each = [gone & members for members in self.network.seats()[0]]
-            return sorted(node for kept in each if len(kept) > self.network.settings.spare_seats for node in kept)
+            each, epoch = [gone & members for members in self.network.seats()[0]], self.network.status()["epoch"]
+            return sorted(node for kept in each if not self.may_spare(kept, epoch) for node in kept)
 
         if not eventually(lambda: not seated()):
             self.record.add("holders", found=[f"nodes {seated()} are gone, and keep their seats"])
