@@ -117,10 +117,12 @@ struct Life<'a> {
 
 impl Life<'_> {
     fn step(&mut self) -> anyhow::Result<Step> {
-        let (current, an_object) = (self.current(), self.options.partition_rows / 8);
-        // A full partition would refuse them.
-        if current.state.partitions().all(|it| it.indexed().rows + 3 * an_object / 2 < self.options.partition_rows) {
-            self.contribute(3 * an_object / 4 * current.state.partitions().len() as u64, usize::MAX)?;
+        let (current, bound) = (self.current(), self.options.partition_rows);
+        // A full partition would refuse them. Padding and chance add to each one's part.
+        let room = current.state.partitions().map(|it| bound.saturating_sub(it.indexed().rows) / 2).min();
+        let rows = room.unwrap_or(0).min(3 * bound / 32) * current.state.partitions().len() as u64;
+        if rows > 0 {
+            self.contribute(rows, usize::MAX)?;
         }
         let leaving = self.some_driver();
         self.pool.absorb(Pool::withdraw(&self.network, &leaving)?);
