@@ -82,3 +82,28 @@ Four idle seconds were expected to mean that the backfill was over, so that runs
 The mistake showed that a receipt can wait 6.4 s beside a backfill. That is one sample, taken just as the links were capped under work in flight, so the cause is not settled.
 
 The median's bytes grew from 118 to 135 MB over the three runs, and those of `bc11aa1` from 154 to 162. Background work may explain the first; it was not looked into.
+
+## Rules 4 against rules 3, at a fifth of the reference
+
+This is `5bdaa8b` against `ed24ba1a`, three times each, by turns, on an AMD EPYC of 32 virtual cores: 22 seats with a core each, 260,000 trips in 512 cities, 50 Mbit/s and 60 ms. Every answer was checked.
+Both had their summary, and the newer its running figures. The newer lab drove both, with a folder for each:
+
+    B="ledgerline-lab bench home --committee 22 --rows 260000 --charter=--partition-rows=1000000 --seed 1 --extra-delay 0 --runs 1 --program PROGRAM --keep FOLDER"
+    $B --derive --only median,driver-median --measure status
+    $B --measure receipt,jobs --pause 15 --only median,median,driver-median,windowed-median,regression,dated-driver-median
+
+| | `5bdaa8b`: wait, s | MB sent | `ed24ba1a`: wait, s | MB sent |
+| --- | --- | --- | --- | --- |
+| receipt | 1.14, 1.02, 0.98 | 0.2 | 1.10, 0.98, 1.03 | 0.2 |
+| median by city | 11.75, 9.46, 9.15 | 8.6 | 8.46, 9.03, 9.17 | 8.4 |
+| the same again | 9.52, 9.19, 10.65 | 8.6 | 5.89, 5.55, 5.73 | 6.4 |
+| median driver | 34.49, 34.52, 36.59 | 70 | 14.42, 14.59, 14.70 | 17 |
+| windowed median | 16.63, 16.31, 18.59 | 44, 40, 48 | 17.81, 17.29, **26.34** | 50, 50, 81 |
+| regression | 2.34, 4.68, 4.56 | 2, 11, 14 | 5.41, 3.31, 4.17 | 16, 9, 12 |
+| median driver from a date | 39.70, 40.29 | 91, 94 | 26.47 | 82 |
+
+- **The windowed median was no faster, and once far slower.** Its third run sent 30 MB more than the other two. The cause was not found.
+- **The last three lines most likely ran beside the making of masks.** A regression sends about 2 MB, and the pause was only 15 s. So their figures are not those of an idle committee, and the last may have lacked some stock.
+- **Other tenants favoured the newer.** The cores waited 242, 95 and 138 s for the host in the older's runs, and 106, 3 and 18 s in the newer's.
+- The last line was left out of the later runs for lack of time. Neither median driver was timed at the reference.
+- Loading, and then making all that is stored, took 8.7 minutes with the older and 7.5 with the newer.
