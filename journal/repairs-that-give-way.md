@@ -111,4 +111,7 @@ An idle repair uses 75 to 86% of the link where it used 88, of which some was se
 
 ## Left
 
+That a repair ends under unbroken jobs is shown only by the models of the throttle and the windows. One real run, of 40,000 trips among 7 on a busy machine, was cut off by its own time limit about 150 s after its idle jobs,
+before the repair had ended. By the shares it needed about 165 s. Nothing was done about the processor time of `net`. In one profile of a small median, switching threads led with 11%, and no function of `net` was among the first thirty.
+
 A line that is narrower than the assured rates together still gets a queue, of up to 400 ms. A job's roll calls set the throttle off too, so one that keeps calling while it awaits a batch holds that to the same shares. The council's links, and a client's, have no window. Repairs and jobs compute at one priority, since a lower one for repairs showed no gain.
