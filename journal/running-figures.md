@@ -32,6 +32,28 @@ Every column is zero where a figure is absent, so a figure is read just as a tri
 
 **Cities are compared in two digits of radix 23.** That takes three products a pair where the headers take one, but a logbook holds 46 elements and not 512, and the proof's terms shrink alike.
 
+## Drivers who come back
+
+At first a driver with any logbook after the last row group was summed and divided whole. That suits a pool of new drivers, such as the benchmark's. But take 1,000 drivers who have each uploaded weekly for two years:
+a row group is then under three weeks of uploads, so nearly every driver has such a logbook, and all 100,000 are divided as before (c). So a job works out the two figures of each such logbook itself, and reads the stored ones of the rest.
+That is about 2,700 divisions there (c). It goes through the query's own circuit, with the earlier sums carried in, so the later rounds need nothing new. A chunk's runs then do not tell how long its drivers are, so it takes the circuit for any driver.
+No pool of such drivers was timed.
+
+A stored figure is read only if every earlier upload of its driver's is in a batch that the job reads, or was withdrawn. That rests on each filter of uploads going by position alone or by driver alone.
+
+## With a secret date
+
+Figures cannot serve that, and its wait goes by how many drivers are in flight. A chunk held its trips' columns until it ended, and its headers twice. Now the rollup reads the columns and frees them, and the headers are shared.
+A chunk of 2,336 drivers declares 75.7 MB, and held 80.6 on four seats while making its own masks (m). Seven such fit where crews go round.
+Reading each column for the step that needs it, as scans do, would hold less still. But a returning driver's rows lie all over, so each reading is one of the whole partition.
+
+By the bytes of earlier runs a member sends about 360 MB at the reference, which is 58 s of a full link (c): 218 for products, 40 to deal the digits, 45 for later rounds, and 60 for sums and notes. So 80 s needs links that are three quarters full.
+
+## What went wrong
+
+- The simulator's test of a new committee's bytes counted that committee's first stock of masks, and failed when other work redrew the run. It now asks later.
+- The one run at the reference timed nothing. A partition had begun to make its summary unasked, which takes 20 minutes there, and the benchmark waited for that until its limit.
+
 ## Withdrawals
 
 A batch's number must mean the same whenever it is made, and the log records no more about it. We first meant to log the position as of which a group's figures were made.

@@ -26,9 +26,11 @@ Subqueries that are also by city keep the old way: their cells allow only 24 per
 
 A driver of up to 45 rows is taken by trip for a year's weeks, and one of up to 318 for all weeks.
 
-| Median net pay by week | Products a row, and for the budget |
-| --- | --- |
-| a year | 690 |
-| any date | 5,484 |
+| Median net pay by week | Products a row, by which it is charged | Trips | Products made, on four seats (m) |
+| --- | --- | --- | --- |
+| a year | 690 | 4,000 | 2.8 million |
+| any date | 5,484 | 600 | 2.3 million |
+
+With any date, 1,000 trips [had taken](ratios.md#what-a-node-keeps) 35 million.
 
 The charge is by the row now, at the dearer of the two ways, where it was by the logbook. A long driver costs what it did.
