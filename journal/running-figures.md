@@ -49,6 +49,12 @@ Reading each column for the step that needs it, as scans do, would hold less sti
 
 By the bytes of earlier runs a member sends about 360 MB at the reference, which is 58 s of a full link (c): 218 for products, 40 to deal the digits, 45 for later rounds, and 60 for sums and notes. So 80 s needs links that are three quarters full.
 
+## Measured
+
+At 22 seats and 260,000 trips the median driver took 14.4 to 14.7 s and 17 MB, where `5bdaa8b` took 34.5 to 36.6 s and 70 MB, in [three runs each](reference-runs.md#rules-4-against-rules-3-at-a-fifth-of-the-reference) (m).
+From a date it took 26.5 s once, against 39.7 and 40.3. Those compare two releases, so they include other changes to a round.
+By themselves, in the simulator on four seats and 1,024 trips, the figures took the job from 9.0 s, 277 hops and 7.9 MB to 3.7 s, 113 hops and 1.8 MB (m). Freeing the trips was not timed by itself.
+
 ## What went wrong
 
 - The simulator's test of a new committee's bytes counted that committee's first stock of masks, and failed when other work redrew the run. It now asks later.
