@@ -33,4 +33,7 @@ A driver of up to 45 rows is taken by trip for a year's weeks, and one of up to 
 
 With any date, 1,000 trips [had taken](ratios.md#what-a-node-keeps) 35 million.
 
+A year's weeks of 20,000 trips took 6.0 s and 924 MB on loopback, where `5bdaa8b` took 11.9 s and 1,803 MB: one run each of `ledgerline-lab bench --only driver-week`, with four nodes on four cores, and the answers checked (m).
+The question with no bound on the date was not timed again.
+
 The charge is by the row now, at the dearer of the two ways, where it was by the logbook. A long driver costs what it did.
