@@ -145,6 +145,7 @@ One file for each decision: the problem, the options that were tried, their numb
 - [The speed of the core's arithmetic](arithmetic-speed.md)
 - [The store](store.md)
 - [The third run at full size](full-size.md)
+- [Full size, on home links](full-size-on-home-links.md)
 - [Timing comparisons and ratios](timing-comparisons.md)
 - [Topping up](topping-up.md)
 - [Two counts in an element](paired-counts.md)
