@@ -1,4 +1,4 @@
-"""Upgrades a busy network of an earlier release, in one of the ways that docs/how-to/volunteer.md gives.
+"""Upgrades a busy network of an earlier release, in one of the ways that docs/how-to/upgrade.md gives.
 One node sleeps through each live switch. Every receipt, answer and exhibit is then checked against the files."""
 
 import argparse
