@@ -60,5 +60,5 @@ pub(crate) fn attempt<T, E: Into<io::Error>>(
         all.iter().filter(|(folder, _)| path.starts_with(folder)).map(|(_, hook)| hook.clone()).collect()
     };
     hooks.iter().try_for_each(|hook| hook(call, path)).map_err(FileError::at(path))?;
-    make().map_err(FileError::at(path))
+    crate::clock::timed(make).map_err(FileError::at(path))
 }

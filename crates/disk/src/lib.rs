@@ -12,6 +12,7 @@
 //!
 //! Every call blocks.
 
+mod clock;
 mod dir;
 pub mod faults;
 mod file;
@@ -22,6 +23,7 @@ mod tests;
 use std::io;
 use std::path::{Path, PathBuf};
 
+pub use clock::time_taken;
 pub use dir::{Birth, Dir, Entry, Stamp, tree_bytes};
 pub use file::File;
 pub use nameless::nameless_bytes;

@@ -32,9 +32,9 @@ use super::replay::Replay;
 use super::shelf::{HELD_FOR_A_MASK, Shelf};
 use super::slot::Slot;
 use super::stock::Stock;
+use super::stopwatch::{Phase, Stopwatch};
 use super::tree::Tree;
 use super::work::{Duty, Leg, Work, supervise};
-use crate::blocking;
 
 /// How long each member leaves it to the one before it to post to the log.
 const POSTING_TURN: Duration = Duration::from_millis(500);
@@ -52,13 +52,14 @@ pub(super) async fn play(post: Arc<Post>, ballot: Arc<Ballot>, stock: Arc<Stock>
         tokio::select! {
             biased;
             () = replica.until(|current| (!post.sits(current)).then_some(())) => {}
-            () = sit(post.work.clone(), ballot, stock, ranks.clone(), pace) => {}
+            () = sit(&post, ballot, stock, ranks.clone(), pace) => {}
         }
     };
     tokio::join!(tenure, ranks.relay());
 }
 
-async fn sit(work: Arc<Work>, ballot: Arc<Ballot>, stock: Arc<Stock>, ranks: Arc<Ranks>, pace: Pace) {
+async fn sit(post: &Post, ballot: Arc<Ballot>, stock: Arc<Stock>, ranks: Arc<Ranks>, pace: Pace) {
+    let (work, stopwatch) = (post.work.clone(), post.stopwatch.clone());
     let behind = (pace == Pace::Behind).then(|| work.last_logged());
     // Clients take an answer for the home's word that no decree can drop the job.
     while !work.node.log.remembers(&work.node.replica().current().state).await {
@@ -66,7 +67,8 @@ async fn sit(work: Arc<Work>, ballot: Arc<Ballot>, stock: Arc<Stock>, ranks: Arc
     }
     // Planning is the same at every member, and so is a panic in it.
     let vetted = AssertUnwindSafe(vet(&work)).catch_unwind().await.unwrap_or_else(|_| Err("planning it failed".into()));
-    let (refusal, home) = (vetted.err(), &Arc::new(Home { work, ballot, stock, ranks, behind }));
+    stopwatch.end(0, Phase::Start);
+    let (refusal, home) = (vetted.err(), &Arc::new(Home { work, ballot, stock, ranks, stopwatch, behind }));
     if let Some(reason) = refusal {
         return home.finish(0, Answer::Refused(reason)).await;
     }
@@ -90,7 +92,7 @@ async fn sit(work: Arc<Work>, ballot: Arc<Ballot>, stock: Arc<Stock>, ranks: Arc
 /// Checks that the job has a plan, is of the class that the log was told, means what its reviewers read, and is no heavier.
 async fn vet(work: &Arc<Work>) -> Result<(), String> {
     let own = work.clone();
-    let weighing = blocking(move || weigh(own.node.network(), own.format.clone(), &own.request.question));
+    let weighing = work.compute(move || weigh(own.node.network(), own.format.clone(), &own.request.question));
     let (planned, weighed) = tokio::join!(work.plan(), weighing);
     let weighed = weighed.map_err(|refusal| refusal.to_string())?;
     if weighed.declaration != work.request.declaration {
@@ -101,7 +103,7 @@ async fn vet(work: &Arc<Work>) -> Result<(), String> {
     let standing = work.node.replica().current().state.series_of(&work.request).map(|series| series.asked);
     if work.node.network().parameters().reviewers > 0 && !weighed.declaration.is_standard() {
         let (own, as_asked) = (work.clone(), work.node.replica().format(standing.or(Some(work.asked))));
-        blocking(move || Plan::check_meaning(as_asked.schema(), own.format.schema(), &own.request.question))
+        work.compute(move || Plan::check_meaning(as_asked.schema(), own.format.schema(), &own.request.question))
             .await
             .map_err(|refusal| refusal.to_string())?;
     }
@@ -114,7 +116,8 @@ async fn vet(work: &Arc<Work>) -> Result<(), String> {
     if weight > work.request.weight && work.asked < work.version.position {
         // Its analyst could not know of the cities that were added while it waited.
         let (own, format) = (work.clone(), work.node.replica().format(Some(work.asked)));
-        weight = blocking(move || weigh(own.node.network(), format, &own.request.question))
+        weight = work
+            .compute(move || weigh(own.node.network(), format, &own.request.question))
             .await
             .map_or(weight, |it| it.weight);
     }
@@ -130,7 +133,7 @@ async fn vet(work: &Arc<Work>) -> Result<(), String> {
 async fn misdeclared(work: &Arc<Work>) -> &'static str {
     for known in [work.asked, work.request.seen] {
         let (own, format) = (work.clone(), work.node.replica().format(Some(known)));
-        let weighed = blocking(move || weigh(own.node.network(), format, &own.request.question)).await;
+        let weighed = work.compute(move || weigh(own.node.network(), format, &own.request.question)).await;
         if weighed.is_ok_and(|it| it.declaration == work.request.declaration) {
             return "a city was added after it was asked, which changes its class; name its cities, and ask again";
         }
@@ -143,6 +146,7 @@ struct Home {
     ballot: Arc<Ballot>,
     stock: Arc<Stock>,
     ranks: Arc<Ranks>,
+    stopwatch: Arc<Stopwatch>,
     /// The last round that was under way before this node started.
     behind: Option<u32>,
 }
@@ -195,11 +199,15 @@ impl Home {
     }
 
     async fn sequel(&self, round: u32, conclusion: &Slot<Conclusion>) -> Sequel {
-        match &*conclusion.first().await {
+        let conclusion = conclusion.first().await;
+        self.stopwatch.end(round, Phase::Conclude);
+        match &*conclusion {
             Conclusion::Done(outputs) => Sequel::End(outputs.clone()),
             Conclusion::Next { progress, .. } => {
                 let milestone = Milestone { job: self.work.id, round, progress: wire::encode(progress).into() };
-                Sequel::Round(progress.clone(), Some(self.ballot.attest((round, true), milestone).await))
+                let milestone = self.ballot.attest((round, true), milestone).await;
+                self.stopwatch.end(round, Phase::Vote);
+                Sequel::Round(progress.clone(), Some(milestone))
             }
         }
     }
@@ -234,8 +242,11 @@ impl Home {
             join_all(branches.iter().zip(&totals).map(|(&branch, total)| self.until_summed(branch, round, total)))
                 .await;
             join_all(previous.iter().map(|previous| previous.first())).await;
+            self.stopwatch.end(round, Phase::Totals);
             self.announce(round).await;
+            self.stopwatch.end(round, Phase::Opening);
             join_all(totals.iter().map(|total| total.first())).await;
+            self.stopwatch.end(round, Phase::Transfer);
             let (summed, is_new) = (began.elapsed(), work.last_logged() <= round);
             let program = Conclude { leg, totals, previous, shelf: masks.shelf.clone() };
             let running = work.tasks.stand_by(task, place, program.clone());
@@ -245,6 +256,7 @@ impl Home {
                     _ = conclusion.first() => {}
                     () = masks.ready() => drop(conclusion.refill()),
                 }
+                self.stopwatch.end(round, Phase::Masks);
                 conclusion.first().await;
                 masks.clear();
                 tracing::info!(job = ?work.id.0, round, is_new, ?summed, concluded = ?(began.elapsed() - summed), "a round is over");
@@ -288,6 +300,7 @@ impl Home {
     async fn finish(&self, round: u32, answer: Answer) {
         let outcome = Outcome { job: self.work.id, version: self.work.version.position, answer };
         let outcome = self.ballot.attest((round, true), outcome).await;
+        self.stopwatch.end(round, Phase::Vote);
         self.post(Entry::Outcome(outcome)).await;
     }
 

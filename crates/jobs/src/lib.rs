@@ -34,6 +34,7 @@ mod slicer;
 mod slices;
 mod slot;
 mod stock;
+mod stopwatch;
 mod summary;
 mod summing;
 mod tree;
@@ -64,6 +65,7 @@ use self::ballot::Ballot;
 use self::post::Post;
 use self::pressure::Suspects;
 use self::stock::Stocks;
+use self::stopwatch::Stopwatch;
 use self::tree::has_rows;
 pub use self::tree::neighbours;
 use self::wariness::Wariness;
@@ -104,6 +106,7 @@ enum Part {
 struct Role {
     mailbox: Mailbox,
     playing: AbortHandle,
+    stopwatch: Arc<Stopwatch>,
 }
 
 enum Mailbox {
@@ -232,7 +235,12 @@ impl Jobs {
             }
             works.insert(job.id, work);
         }
-        old.into_values().for_each(|role| role.playing.abort());
+        for ((job, ..), role) in old {
+            role.playing.abort();
+            if !works.contains_key(&job) {
+                role.stopwatch.stop();
+            }
+        }
         *lock(&self.works) = works;
         if !roles.is_empty() {
             self.begun.notify_one();
@@ -247,25 +255,27 @@ impl Jobs {
         (pace, from): (Pace, Option<Instant>),
         playing: &mut JoinSet<()>,
     ) -> Role {
-        match part {
+        let stopwatch = Stopwatch::new(work.clone(), partition.id, part == Part::Home);
+        let post = || Post::new(work.clone(), partition, custody, stopwatch.clone());
+        let (mailbox, playing) = match part {
             Part::Home => {
                 let stock = self.stocks.of(&custody.committee);
                 let ballot = Arc::new(Ballot::new(work.node.clone(), work.id, custody.committee.clone()));
-                let role = home::play(Post::new(work.clone(), partition, custody), ballot.clone(), stock, pace);
-                let playing = playing.spawn(contained(work.clone(), from, role));
-                Role { mailbox: Mailbox::Home(ballot), playing }
+                let role = home::play(post(), ballot.clone(), stock, pace);
+                (Mailbox::Home(ballot), playing.spawn(contained(work.clone(), from, role)))
             }
             Part::Partition => {
-                let (post, (orders, inbox)) = (Post::new(work.clone(), partition, custody), mpsc::channel(ORDERS));
+                let (post, (orders, inbox)) = (post(), mpsc::channel(ORDERS));
                 let playing =
                     playing.spawn(contained(work.clone(), from, post.clone().play(self.seating.clone(), inbox, pace)));
-                Role { mailbox: Mailbox::Partition(post, orders), playing }
+                (Mailbox::Partition(post, orders), playing)
             }
             Part::Unable(hindrance) => {
                 let inability = Inability { job: work.id, partition: partition.id, tenure: custody.tenure, hindrance };
-                Role { mailbox: Mailbox::None, playing: playing.spawn(declare(work.node.clone(), inability)) }
+                (Mailbox::None, playing.spawn(declare(work.node.clone(), inability)))
             }
-        }
+        };
+        Role { mailbox, playing, stopwatch }
     }
 }
 

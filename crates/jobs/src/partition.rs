@@ -16,10 +16,10 @@ use super::demand::demand;
 use super::figures::HeldFigures;
 use super::partial_sum;
 use super::post::Post;
+use super::stopwatch::Phase;
 use super::summing::Summing;
 use super::tree::Tree;
 use super::work::{Work, supervise};
-use crate::blocking;
 
 impl Post {
     pub(crate) async fn play(self: Arc<Self>, seating: Arc<Seating>, orders: mpsc::Receiver<Order>, pace: Pace) {
@@ -28,12 +28,13 @@ impl Post {
         let sit = |view: Option<(Tree, Option<Summary>, HeldFigures)>| async move {
             if let Some(view) = view {
                 post.find_rows(seating).await;
+                post.stopwatch.end(0, Phase::Start);
                 post.sit(view, &mut *orders.lock().await, pace).await;
             }
         };
         let archives = self.work.node.replica().current().state.partitions().any(|it| it.archive().has_begun());
         let is_large = archives || self.work.node.network().summarises(self.work.version.extent.rows);
-        let (looks_up, rates) = blocking(move || (is_large && job.reads_summary(), job.reads_figures())).await;
+        let (looks_up, rates) = self.work.compute(move || (is_large && job.reads_summary(), job.reads_figures())).await;
         let view = |current: &Snapshot| {
             let summary = self.summary(current).filter(|_| looks_up);
             self.sits(current).then(|| (self.work.tree(current), summary, self.figures(current, &rates)))
@@ -73,6 +74,7 @@ impl Post {
                     Ordering::Equal => pace,
                     Ordering::Greater => Pace::InTurn,
                 };
+                self.stopwatch.end(order.round, Phase::Order);
                 let leg = self.work.leg(order.round, progress).await;
                 if leg.fits.is_err() {
                     continue;
@@ -80,6 +82,7 @@ impl Post {
                 tasks.spawn(demand(self.clone(), leg.clone()));
                 let summing =
                     Summing::new(self.clone(), &*self.rows(&leg, summary.clone(), figures.clone()).await, leg, pace);
+                self.stopwatch.end(order.round, Phase::Cut);
                 let again = rounds.entry(order.round).or_default().clone();
                 let (round, part) = (order.round, summing.run(tree.clone(), Order { again: false, ..order }, again));
                 tasks.spawn(self.work.clone().while_needed(round, part));

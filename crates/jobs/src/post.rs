@@ -23,9 +23,10 @@ use super::excuses::Excuses;
 use super::figures::{self, HeldFigures, ReadFigures};
 use super::restoring::{Restoration, Retired};
 use super::slot::Slot;
+use super::stopwatch::Stopwatch;
 use super::summary::cut_around;
 use super::work::{Leg, Work};
-use crate::{blocking, lock};
+use crate::lock;
 
 /// A job that has run for so long scans, if its committee has the rows. Liars may be among a summary's holders, and a rescue of it may never come.
 const SUMMARY_PATIENCE_MS: u64 = 180_000;
@@ -42,6 +43,7 @@ pub(super) struct Post {
     pub(crate) place: Place,
     pub(crate) excuses: Arc<Excuses>,
     pub(crate) crews: Arc<Crews>,
+    pub(crate) stopwatch: Arc<Stopwatch>,
     /// Whether the job was running before the committee sat, so that another may have summed some of it.
     pub(crate) is_heir: bool,
     uncut: watch::Sender<Option<(Arc<Seat>, Arc<Uncut>)>>,
@@ -91,7 +93,12 @@ impl Post {
         partition.map(|it| HeldFigures::new(it, state.roster(), rates, began_ms)).unwrap_or_default()
     }
 
-    pub(crate) fn new(work: Arc<Work>, partition: &Partition, custody: &Custody) -> Arc<Self> {
+    pub(crate) fn new(
+        work: Arc<Work>,
+        partition: &Partition,
+        custody: &Custody,
+        stopwatch: Arc<Stopwatch>,
+    ) -> Arc<Self> {
         let (committee, tenure) = (custody.committee.clone(), custody.tenure);
         let place = committee.seat_of(&work.node.id()).expect("the log gave the node this seat");
         let ((uncut, rows, partial_sums, results), is_heir) = (Default::default(), tenure != partition.tenure);
@@ -101,6 +108,7 @@ impl Post {
             tenure,
             excuses: Excuses::new(&committee).into(),
             crews: Arc::default(),
+            stopwatch,
             committee,
             place,
             is_heir,
@@ -133,7 +141,7 @@ impl Post {
         let uncut = self.uncut.subscribe().wait_for(Option::is_some).await.ok().and_then(|uncut| uncut.clone());
         let ((seat, uncut), round) = (uncut.expect("the post holds the sender"), leg.round.clone());
         let (limit, lookup, figures) =
-            blocking(move || (round.limit(), round.lookup().cloned(), held.read_by(&round))).await;
+            self.work.compute(move || (round.limit(), round.lookup().cloned(), held.read_by(&round))).await;
         let has_its_pages =
             |summary: &Summary| lookup.as_ref().is_some_and(|it| it.pages().all(|page| page < summary.pages));
         let mut summary = summary.filter(|summary| has_its_pages(summary) && self.work.reads_all());
@@ -142,13 +150,13 @@ impl Post {
         let (around, figures) = (summary.zip(lookup), figures.filter(|_| retired.is_none()));
         if around.is_some() || figures.is_some() {
             seat.reach(&self.work.node.replica().current()).await;
-            return Arc::new(blocking(move || uncut(limit, around, figures, retired)).await);
+            return Arc::new(self.work.compute(move || uncut(limit, around, figures, retired)).await);
         }
         let (mut known, limits) = (self.rows.lock().await, (limit, retired.as_ref().map(|it| it.narrow)));
         let rows = match known.iter().find(|known| known.0 == limits) {
             Some((_, rows)) => rows.clone(),
             None => {
-                let rows = Arc::new(blocking(move || uncut(limit, None, None, retired)).await);
+                let rows = Arc::new(self.work.compute(move || uncut(limit, None, None, retired)).await);
                 known.push((limits, rows.clone()));
                 rows
             }

@@ -30,6 +30,7 @@ use super::restoring::{self, Needs, Restored};
 use super::slicer::DeriveSlice;
 use super::slices::{Slices, Slicing};
 use super::slot::{Backoff, Slot};
+use super::stopwatch::Phase;
 use super::tree::Tree;
 use super::work::{Duty, Leg, Work, supervise};
 use super::{partial_sum, slicer};
@@ -128,6 +129,7 @@ impl Summing {
                 () = self.sum_all() => {}
             }
             drop(loan);
+            self.post.stopwatch.end(round, Phase::Sum);
             let (partition, took, gaps) = (self.post.partition.0, began.elapsed(), self.sums.gaps().len());
             let slices: usize = self.chunks.iter().map(|chunk| chunk.slices.offers().count()).sum();
             tracing::info!(?job, round, partition, ?took, gaps, slices, "summed a round");
@@ -388,6 +390,9 @@ impl Summing {
     async fn send(&self, tree: &Tree, children: &[Arc<Slot<Stowed<Shares>>>]) {
         let Post { work, committee, place, partition, .. } = &*self.post;
         join_all(children.iter().map(|child| child.first())).await;
+        if !children.is_empty() {
+            self.post.stopwatch.end(self.leg.number, Phase::Gather);
+        }
         let offer = |above| async move {
             let total = SendSums {
                 len: self.leg.round.sums(),

@@ -5,7 +5,9 @@ use std::ops::RangeInclusive;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, Mutex, OnceLock};
+use std::time::Duration;
 
+use ledgerline_client::age;
 use ledgerline_committee::{Committee, PublicKey, Task};
 use ledgerline_engine::{Job, Progress, Round, STANDING_SEED, Terms};
 use ledgerline_ledger::archive::Reading;
@@ -58,6 +60,8 @@ pub(super) struct Work {
     pub(crate) began_ms: u64,
     /// When this node saw it begin.
     pub(crate) began: Instant,
+    /// How long after the log's beginning that was, by the node's clock.
+    pub(crate) heard_after: Duration,
     pub(crate) gauge: Gauge,
     pub(crate) readiness: Readiness,
     /// Why the node has given it up, and whom to tell when it does.
@@ -125,6 +129,8 @@ impl Work {
             widest: job.widest,
             began_ms: job.began_ms,
             began: Instant::now(),
+            heard_after: age(current.tip)
+                + Duration::from_millis(current.tip.moment.time_ms.saturating_sub(job.began_ms)),
             gauge,
             readiness: Readiness::default(),
             hindrance: OnceLock::new(),
@@ -144,6 +150,12 @@ impl Work {
 
     pub(crate) fn hindrance(&self) -> Option<Hindrance> {
         self.hindrance.get().copied()
+    }
+
+    /// Computes off the threads that serve links, and counts that as the job's.
+    pub(crate) async fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        let tasks = self.tasks.clone();
+        blocking(move || tasks.for_job(work)).await
     }
 
     /// Plans the question. Every member comes to the same plan, or the same refusal.
@@ -179,7 +191,7 @@ impl Work {
             let near = |job: &Job| fitting(job.near(borsh::from_slice(work.guess.as_ref()?).ok()?)?).ok();
             fitting(job).map(|job| near(&job).unwrap_or(job))
         };
-        self.plan.get_or_init(|| blocking(plan)).await.as_ref()
+        self.plan.get_or_init(|| self.compute(plan)).await.as_ref()
     }
 
     /// The days on which its trips were saved, and the hashes of their drivers. It must have been planned.
@@ -211,7 +223,7 @@ impl Work {
             Arc::new(Leg { number, fits: round.fits(widest.rows, widest.logbooks), round: round.into(), name })
         };
         let known = lock(&self.legs).entry(number).or_default().clone();
-        known.get_or_init(|| blocking(leg)).await.clone()
+        known.get_or_init(|| self.compute(leg)).await.clone()
     }
 
     /// The progress that a round follows, if the log has it. The job must have been planned.

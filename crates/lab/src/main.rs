@@ -93,6 +93,8 @@ enum BenchPart {
     Storm(jobs::storm::Options),
     /// Whether handoffs, memory, receipts and jobs cost more as an archive grows, amid churn, storms and withdrawals
     Life(jobs::life::Options),
+    /// Where each job's time went, by the logs of its nodes
+    Phases(jobs::phases::Options),
     /// The time, traffic, CPU and memory of handing one partition over
     Handoff(jobs::handoff::Options),
     /// A receipt, jobs, a repair and a handoff, with each member behind a home link of its own. It needs root
@@ -162,6 +164,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Bench { part: Some(BenchPart::Cipher(options)), json, .. } => print(&options.measure()?, json)?,
         Command::Bench { part: Some(BenchPart::Fragments(options)), json, .. } => print(&options.measure()?, json)?,
         Command::Bench { part: Some(BenchPart::Storm(options)), json, .. } => print(&options.measure()?, json)?,
+        Command::Bench { part: Some(BenchPart::Phases(options)), json, .. } => print(&options.measure()?, json)?,
         Command::Bench { part: Some(BenchPart::Life(options)), json, .. } => print(&options.measure()?, json)?,
         Command::Bench { part: Some(BenchPart::Handoff(options)), json, .. } => print(&options.measure()?, json)?,
         #[cfg(target_os = "linux")]

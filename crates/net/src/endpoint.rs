@@ -19,7 +19,7 @@ use crate::outbound::{Link, Links};
 use crate::outbox::{Outbox, Outgoing};
 use crate::shared::Shared;
 use crate::simulator::{self, Arrivals};
-use crate::{CallError, Config, Host, Peer, Topic, inbound, lock};
+use crate::{Activity, CallError, Config, Host, Peer, Topic, inbound, lock};
 
 const GLANCE: Duration = Duration::from_secs(1);
 
@@ -132,6 +132,7 @@ impl Endpoint {
         let is_full = self.shared.queued.load(Relaxed) >= bound;
         let frame = Outgoing::new(Kind::Message, stamp, message).of_class(class).about(topic);
         let frame = frame.counted_in(&self.shared.queued, &config.scheduler);
+        let frame = frame.timed((class == Class::Job).then(|| self.shared.activity.sending()));
         let excess = if is_full { frame.weight() } else { 0 };
         self.with_link(peer, |link| put(&link.outbox, frame));
         self.shed(excess);
@@ -231,6 +232,11 @@ impl Endpoint {
     pub fn source_of(&self, peer: &PublicKey) -> Option<IpAddr> {
         let caller = lock(&self.shared.callers).iter().filter_map(Weak::upgrade).rfind(|caller| caller.key == *peer);
         caller.map(|caller| caller.address.to_canonical())
+    }
+
+    /// What its node has been doing for jobs. The endpoint counts the sending.
+    pub fn activity(&self) -> &Arc<Activity> {
+        &self.shared.activity
     }
 
     /// What it has sent and received.

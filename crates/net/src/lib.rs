@@ -9,6 +9,7 @@
 //! Anyone may connect. The [`Host`] gives each key a [`Standing`], and each standing has [`Limits`] of its own, so a
 //! flood of strangers takes nothing that nodes need. Within a standing, whoever has most is the first to go short.
 
+mod activity;
 mod config;
 mod endpoint;
 mod error;
@@ -36,6 +37,7 @@ mod window;
 mod writer;
 mod yielding;
 
+pub use activity::{Activity, Busy, Spent};
 pub use config::{Cap, Config, Limits, Standing};
 pub use endpoint::{Endpoint, Listener, Traffic};
 pub use error::CallError;

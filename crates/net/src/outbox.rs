@@ -10,6 +10,7 @@ use ledgerline_committee::budget::Use;
 use ledgerline_committee::{Class, Grant, Scheduler};
 use tokio::sync::Notify;
 
+use crate::activity::Busy;
 use crate::frame::{Ack, ChunkHeader, Header, Kind, Lane};
 use crate::lock;
 use crate::quota::Claim;
@@ -24,6 +25,7 @@ pub(crate) struct Outgoing {
     memory: Option<Claim>,
     topic: Option<Topic>,
     total: Option<(Arc<AtomicUsize>, Grant)>,
+    _timed: Option<Busy>,
 }
 
 impl Drop for Outgoing {
@@ -44,6 +46,7 @@ impl Outgoing {
             memory: None,
             topic: None,
             total: None,
+            _timed: None,
         }
     }
 
@@ -57,6 +60,11 @@ impl Outgoing {
     pub fn counted_in(mut self, total: &Arc<AtomicUsize>, scheduler: &Scheduler) -> Self {
         total.fetch_add(self.weight(), Relaxed);
         self.total = Some((total.clone(), scheduler.charge(Use::SendQueues, self.weight())));
+        self
+    }
+
+    pub fn timed(mut self, busy: Option<Busy>) -> Self {
+        self._timed = busy;
         self
     }
 

@@ -7,6 +7,7 @@ use ledgerline_committee::{PublicKey, SigningKey};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 
+use crate::activity::Activity;
 use crate::lag::Lags;
 use crate::party::Party;
 use crate::quota::Quota;
@@ -22,6 +23,7 @@ pub(crate) struct Shared {
     pub tls: Tls,
     pub sender: Sender,
     pub lags: Arc<Lags>,
+    pub activity: Arc<Activity>,
     pub stamps: Stamps,
     /// Memory of frames received.
     pub incoming: Arc<Quota>,
@@ -50,6 +52,7 @@ impl Shared {
         Self {
             sender: Sender::new(&config, lags.clone()),
             lags,
+            activity: Arc::default(),
             stamps: Stamps::new(),
             turnstiles: [config.node, config.client, config.stranger].map(|limits| Turnstile::new(limits.rate)),
             incoming: Quota::of_memory(&config.scheduler),

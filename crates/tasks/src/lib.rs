@@ -220,6 +220,17 @@ impl Tasks {
         })
     }
 
+    /// Does some work on this thread, and counts it as [a job's](ledgerline_net::Activity).
+    pub fn for_job<T>(&self, work: impl FnOnce() -> T) -> T {
+        let activity = self.node.follower().endpoint().activity();
+        let (_computing, before) = (activity.computing(), ledgerline_disk::time_taken());
+        let done = work();
+        if ledgerline_net::simulator::installed().is_none() {
+            activity.note_disk(ledgerline_disk::time_taken() - before);
+        }
+        done
+    }
+
     /// The node's opinion of the others.
     pub fn suspect_list(&self) -> &SuspectList {
         &self.suspect_list
@@ -495,7 +506,9 @@ impl<P: Program> Driver<P> {
                 let stretch = self.timing.stretch();
                 self.worker.set_stretch(stretch);
                 self.worker.set_timeout(tasks.strain.stretch(self.timeout, self.computing));
-                let due = tasks.strain.measure(|| self.work(first, &mut deliveries));
+                let is_for_job = self.class == Class::Job;
+                let work = || tasks.strain.measure(|| self.work(first, &mut deliveries));
+                let due = if is_for_job { tasks.for_job(work) } else { work() };
                 let due = if stretch > 1.0 { due.min(Instant::now() + TELLING) } else { due };
                 let aftermath = self.worker.aftermath();
                 self.chronicle.send_if_modified(|known| std::mem::replace(known, aftermath) != *known);

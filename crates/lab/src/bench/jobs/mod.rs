@@ -11,6 +11,7 @@ pub mod handoff;
 pub mod home;
 pub mod life;
 mod network;
+pub mod phases;
 mod pool;
 mod questions;
 mod report;

@@ -88,6 +88,7 @@ impl Run<'_> {
         let before = meter.read();
         let (done, _) = answer(&self.committee.network, &arguments)?;
         let cost = meter.read().since(&before);
+        self.show_phases(&done)?;
         asked.check_against(&self.pool, &done).and(Ok(cost))
     }
 

@@ -21,11 +21,12 @@ use std::num::NonZero;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use ledgerline_query::Schema;
 use ledgerline_sharing::{Prg, Seed};
 use ledgerline_trips::{cities, default_platforms, synthesize};
 use serde::Serialize;
+use serde_json::Value;
 
 use self::committee::Committee;
 use self::drivers::drivers;
@@ -38,6 +39,7 @@ use self::meter::Cost;
 use self::traffic::{Traffic, Waits};
 use super::answer;
 use super::network::Network;
+use super::phases::Table;
 use super::pool::Pool;
 use super::questions::{Asked, Kind};
 
@@ -334,7 +336,16 @@ impl Run<'_> {
             let ((done, _), cost) = meter.watch(|| answer(&self.committee.network, &asked.arguments))?;
             self.record(&kind.to_string(), cost, Some(meter.until_quiet(self.pause)));
             asked.check_against(&self.pool, &done)?;
+            self.show_phases(&done)?;
         }
+        Ok(())
+    }
+
+    /// Prints where the time of a job that is `done` went, if the program logs that.
+    fn show_phases(&self, done: &Value) -> anyhow::Result<()> {
+        let logs = Vec::from_iter(self.committee.network.folders()?.iter().map(|it| it.data().join("node.log")));
+        let tables = Table::read(&logs, done["job"].as_str().context("an answer names no job")?)?;
+        tables.iter().for_each(|table| eprintln!("{table}"));
         Ok(())
     }
 
