@@ -9,6 +9,7 @@ use ledgerline_sharing::{Prg, Seed};
 use serde_json::json;
 
 use super::record::{Job, Line, now};
+use crate::bench::jobs::crowd::gap;
 use crate::bench::jobs::network::{beside_this_program, run};
 use crate::bench::jobs::questions::{Asked, Kind};
 
@@ -31,7 +32,7 @@ pub struct Options {
     // journal/scheduling.md.
     #[arg(long)]
     burst: bool,
-    /// Otherwise, the seconds between one job's answer and the next job
+    /// Otherwise, the mean of the seconds between one job's answer and the next job, which are drawn at random
     #[arg(long, default_value_t = 3.0)]
     pause: f64,
     /// When to give up on a job
@@ -61,7 +62,7 @@ impl Options {
                     scope.spawn(move || ask(kind));
                 } else {
                     ask(kind);
-                    std::thread::sleep(Duration::from_secs_f64(self.pause));
+                    std::thread::sleep(gap(Duration::from_secs_f64(self.pause), &mut Prg::new(&Seed::fresh())));
                 }
             }
         });
