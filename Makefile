@@ -102,7 +102,7 @@ check:
 CHECKS := answers-4 answers-13 wide soak-4 soak-13 epochs-4 epochs-13 rot-council plug strand churn cities withdrawals editions history \
 	new-disks old-disks liars-1 liars-2 liars-3 liars-epochs liars-crashes kings full-disks cuts-4 cuts-13 \
 	soak-22 two-lies councils aimed-decrees clocks queue narrow memory large storm power power-epochs \
-	failing-disks ordeal ordeal-decrees ordeal-disks ordeal-mixed ordeal-narrow
+	failing-disks ordeal ordeal-decrees ordeal-disks ordeal-mixed ordeal-narrow answers-archive soak-archive ordeal-archive ordeal-archive-decrees
 answers-4 := answers --questions 600
 answers-13 := answers --questions 150 --committee 13
 wide := answers --questions 120 --wide 1
@@ -160,6 +160,13 @@ ordeal-decrees := ordeal --pace 0.6 --faults decree ruin kill pause cut
 ordeal-disks := ordeal --pace 0.6 --faults fail kill wipe
 ordeal-mixed := ordeal --committee 7 --pace 0.4 --drivers 80 --faults lies clock kill cut rollback
 ordeal-narrow := ordeal --mbit 20 --epoch 2m --pace 0.4 --drivers 80
+# With the archive on, and rows retired. Restoring makes each job slower, so there are fewer.
+answers-archive := answers --questions 120 --wide 0.6 --nodes 5 --epoch 1m --indexed-rows 256
+soak-archive := soak --rounds 1 --epoch 20s --indexed-rows 256 --spare-cities 1 --pace 4 30 2 \
+	--faults withdraw add-city grow replace leave old-disk new-disk kill-all corrupt-wrong-product
+archiving := --indexed-rows 1024 --nodes 8 --epoch 30s --pace 0.15 --asking 0.4 --analysts 2 --drivers 80 --minutes 10
+ordeal-archive := ordeal $(archiving) --faults kill pause cut wipe rollback rot plug lie vanish leave grow power hollow
+ordeal-archive-decrees := ordeal $(archiving) --faults decree ruin kill pause cut grow
 
 # Not parts of `make check`: the first takes many cores, and the second over an hour.
 narrow-storm := $(storm) --mbit 20

@@ -12,7 +12,7 @@ from . import afar, faults, links, planted, record, runs
 from .audit import audit
 from .inspection import inspect
 from .network import DEFAULT_RULES, Network, Remote, Settings
-from .ordeal import cases
+from .ordeal import archive_cases, cases  # noqa: F401, since it only adds to the cases
 from .ordeal import command as ordeal
 from .ordeal.plants import PLANTS
 
@@ -41,6 +41,9 @@ def parse():
     # Off by default, since it makes a run slow. Give it after a change to links or timeouts: at 20 Mbit/s a job of 690
     # MB once sent 3.9 GB and finished no chunk. See journal/bugs/H3-narrow-job.md.
     local.add_argument("--mbit", type=int, help="cap what every node sends, in Mbit/s, as a volunteer may")
+    # Off by default, since the default window is far larger than a run's trips. Give some hundreds, and a short --epoch, after a
+    # change to the archive. It has no gain to measure. See journal/checking-the-archive.md.
+    local.add_argument("--indexed-rows", type=int, help="archive the rows beyond so many, and wait now and then until more are retired")
     busy = argparse.ArgumentParser(add_help=False)
     # Off by default, so that a run ends with its rounds. Give it to look for what builds up over time, as `make
     # check-hour` does. What it adds was not measured. See journal/bugs/K21-K62-backlog.md.
@@ -100,10 +103,12 @@ def judge(entries):
 
 
 def locally(options, run):
+    if options.indexed_rows and not options.epoch:
+        sys.exit("nothing is retired before a handoff: give --epoch")
     folder = Path(tempfile.mkdtemp(prefix=f"ledgerline-{options.run.__name__}-"))
     print(f"Recording in {folder}, which is kept if a promise is broken.", flush=True)
     sizes = options.committee, options.nodes, options.council, options.epoch
-    run(folder, Settings(*sizes, spare_cities=options.spare_cities, mbit=options.mbit))
+    run(folder, Settings(*sizes, spare_cities=options.spare_cities, mbit=options.mbit, indexed_rows=options.indexed_rows))
     held = judge(record.read(folder / runs.RECORD))
     if held and not options.keep:
         shutil.rmtree(folder)

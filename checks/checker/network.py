@@ -36,6 +36,7 @@ class Settings:
     edition: str | None = None
     gateways: int = 0
     partition_rows: int | None = None
+    indexed_rows: int | None = None  # the rows beyond so many are archived, as soon as may be
     options: tuple[str, ...] = ()  # further ones for `local up`
     has_default_charter: bool = False  # leaves the rules, the cities and the platforms to `local up`
 
@@ -148,6 +149,8 @@ class Network(Remote):
             options["gateways"] = self.settings.gateways
         if self.settings.partition_rows:
             options["partition-rows"] = self.settings.partition_rows
+        if self.settings.indexed_rows:
+            options |= {"indexed-rows": self.settings.indexed_rows, "archive-after": "5s"}
         if self.settings.edition:
             options["edition"] = self.settings.edition
         if not self.settings.has_default_charter:

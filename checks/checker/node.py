@@ -79,7 +79,7 @@ class Node:
         """Puts its last copy back, and returns that copy's age."""
         made, place = self.copies.pop()
         self.erase(*parts)
-        [(place / it).rename(self.folder / it) for it in parts if (place / it).exists()]
+        [shutil.move(place / it, self.folder / it) for it in parts if (place / it).exists()]
         shutil.rmtree(place)
         return round(time.time() - made)
 

@@ -15,7 +15,7 @@ PROMISES = {
     "secrecy": ["P7"],
     "naming": ["P8"],
     "handoffs": ["P12", "P18", "P22", "P23"],
-    "progress": ["P13", "P17", "P20", "P21", "P49"],
+    "progress": ["P13", "P17", "P20", "P21", "P49", "P141"],
     "one-log": ["P15"],
     "jobs": ["P16", "P34", "P44", "P47"],
     "holders": ["P19"],

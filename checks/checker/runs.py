@@ -62,6 +62,8 @@ def answers(binary, folder, settings, seed, count, wide=0):
             sent = [trips.Contribution(d, trips.some_trips(rng, rng.choice([1, 2, 9, 33, 70]))) for d in drivers]
             if not all(map(clients.load, into_files(sent))):
                 raise Stuck
+            if part < 2:
+                stage.demand_retirement()
             asked = [questions.CENSUS, *(questions.question(rng, wide) for _ in range(part, count, 3))]
             list(analysts.map(clients.ask, asked))
         clients.ask(*clients.answered[0])
@@ -74,6 +76,7 @@ def soak(binary, folder, settings, seed, rounds, menu, minutes=0, pace=Pace()):
     """
     with staged(binary, folder, settings, seed) as stage:
         stage.demand_progress()
+        stage.demand_retirement()
         try:
             with crowd(stage, seed, pace):
                 names = [name for _ in range(rounds) for name in stage.rng.sample(menu, len(menu))]
@@ -132,6 +135,7 @@ def settle(stage):
     """Learns the fate of all that was sent, and checks that everything is still there."""
     if not stage.clients.resolve():
         raise Stuck
+    stage.demand_retirement()
     stage.demand_progress()
     for earlier in stage.rng.sample(stage.clients.answered, min(5, len(stage.clients.answered))):
         stage.clients.ask(*earlier)

@@ -172,6 +172,25 @@ class Stage:
             self.record.add("handoffs", found=[f"they were {before}, and stay at {counts()}"])
             raise Stuck
 
+    def demand_retirement(self):
+        """If the network archives, every partition must retire the rows that it has now. Later ones push them out of the window."""
+        if not self.network.settings.indexed_rows:
+            return
+        saved = {partition["id"]: partition["padded_rows"] for partition in self.network.status()["partitions"]}
+
+        def behind():
+            return [it for it in self.network.status()["partitions"] if it["archived_rows"] < saved.get(it["id"], 1)]
+
+        def has_retired():
+            lagging = behind()
+            if any(it["padded_rows"] < saved.get(it["id"], 0) + 2 * self.network.settings.indexed_rows for it in lagging):
+                self.clients.load(self.contributions(4, most_trips=40))
+            return not lagging
+
+        if not eventually(has_retired, PATIENCE + 3 * seconds(self.network.settings.epoch)):
+            self.record.add("stall", found=[f"partition {it['id']} has retired only {it['archived_rows']} rows" for it in behind()])
+            raise Stuck
+
     def look_for_crashes(self):
         nodes = self.network.nodes()
         if dead := [index for index, node in nodes.items() if not node["running"] and index not in self.network.down]:

@@ -24,9 +24,9 @@ from .questions import CENSUS, MEDIANS, query
 CASES = {}
 
 
-def case(nodes, council=4):
+def case(nodes, council=4, options=""):
     def register(script):
-        CASES[script.__name__] = script, f"--nodes {nodes} --council {council} --epoch 4h --edition 0"
+        CASES[script.__name__] = script, f"--nodes {nodes} --council {council} --epoch 4h --edition 0 {options}"
 
     return register
 

@@ -39,10 +39,10 @@ class Run:
         self.record, self.lock = record, threading.RLock()
         self.n, self.t, self.f = options.committee, (options.committee - 1) // 3, (options.council - 1) // 3
         self.nodes, self.status, self.ailing, self.named, self.unscrubbed = [], None, {}, set(), set()
-        self.quiet, self.over = threading.Event(), threading.Event()
+        self.quiet, self.over, self.lull = threading.Event(), threading.Event(), threading.Event()
         self.serial, self.trip_ids = itertools.count(), itertools.count()
         self.trips, self.idle, self.drivers, self.unsettled = {}, [], {}, []
-        self.versions, self.owner, self.has_lied = [], {}, False
+        self.versions, self.owner, self.has_lied, self.disks = [], {}, False, {}
         self.helpers, self.threads = ThreadPoolExecutor(64), []
 
     def client(self, kind, folder, *args, extra=None, group=CLIENTS, timeout=60, **how):
@@ -146,7 +146,7 @@ class Run:
         driver["trips"] += rows
         return name, driver["era"], list(rows)
 
-    def send(self, contributions, device, what="load", spoil=False, **how):
+    def send(self, contributions, device, what="load", spoil=False, is_new_phone=False, **how):
         """Returns those that got no receipt."""
         with tempfile.NamedTemporaryFile("w", suffix=".csv", dir=self.root) as file:
             print("driver_id", *COLUMNS, sep=",", file=file)
@@ -156,7 +156,9 @@ class Run:
             if spoil:
                 print(contributions[-1][0], "2025-01-01T00:00:00-05:00,miami,uber,ride,0,0,0,0,0,0,,100", sep=",", file=file)
             file.flush()
-            out = self.client(what, device, "load", file.name, extra={"sent": contributions}, **how)
+            if is_new_phone:
+                device = self.folder(f"phone-{next(self.serial)}", "drivers.key", "enrolment.key")
+            out = self.client(what, device, "load", file.name, extra={"sent": contributions, "is_new_phone": is_new_phone}, **how)
         saved = {line["driver_id"]: line["pseudonym"] for line in out["lines"] if "position" in line}
         for name, pseudonym in saved.items():
             self.drivers[name]["pseudonym"] = pseudonym
@@ -199,7 +201,8 @@ class Run:
         else:
             numbers = self.fresh(rng, name)[2] if kind != "repeat" or not driver["trips"] else []
             numbers = numbers if kind == "more" else rng.sample(driver["trips"], len(driver["trips"]))
-            is_settled = self.settle([(name, driver["era"], numbers)], rng, **first)
+            is_new_phone = bool(self.o.indexed_rows) and rng.random() < 0.5
+            is_settled = self.settle([(name, driver["era"], numbers)], rng, is_new_phone=is_new_phone, **first)
         if is_settled:
             self.give_back(name)
 
@@ -270,6 +273,8 @@ class Run:
             self.cancel(job) if rng.random() < 0.1 else self.approve(job, second)
 
     def analyse(self, rng, analyst):
+        if self.lull.is_set():
+            return
         asked, version, own = question(rng), None, random.Random(rng.random())
         manner = weighted(rng, {"wait": 55, "detach": 10, "die": 8, "cancel": 10, "regret": 8, "hasty": 5, "meddle": 2, "outsider": 1})
         if asked["class"] in STANDARD and self.versions and rng.random() < 0.4:

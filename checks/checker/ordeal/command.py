@@ -1,6 +1,6 @@
 """Puts a real network through overlapping faults under its default rules, and judges the clients' record against docs/reference/promises.md.
 
-With `cut` or --mbit the run has a network namespace to itself, and needs root, iproute2 and `nft`. Liars need `ledgerline-lab`
+With `cut` or --mbit the run has a network namespace to itself, and needs root, iproute2 and `nft`; `power` needs root too. Liars need `ledgerline-lab`
 beside the program.
 
 Time goes in rounds. In a *storm* several faults overlap, any number of nodes may be down, and only safety is demanded. In a *bearable*
@@ -12,6 +12,7 @@ Exit codes: 0 no violation, 1 violations, 2 the set-up failed. A failed run keep
 """
 
 import argparse
+import random
 import shutil
 import subprocess
 import sys
@@ -34,10 +35,10 @@ def parser():
     parser.add_argument("--binary", type=Path, required=True, help="the ledgerline program")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--minutes", type=float, default=5, help="how long faults strike (default 5); the last checks take one or two more")
-    # Five faults are off by default; `clock`, `fail`, `lies` and `ruin` came later, and would change what a seed strikes with.
+    # Seven faults are off by default; `clock`, `fail`, `lies`, `ruin`, `power` and `hollow` came later, and would change what a seed strikes with.
     # Name them after a change to clocks, disks, evidence or decrees. What they add was not measured. See
     # journal/bugs/K67-K68-faults-that-no-check-had.md.
-    parser.add_argument("--faults", nargs="*", choices=FAULTS, default=DEFAULT, metavar="FAULT", help="default: all but clock, fail, lies, decree and ruin")
+    parser.add_argument("--faults", nargs="*", choices=FAULTS, default=DEFAULT, metavar="FAULT", help="default: all but clock, fail, lies, decree, ruin, power and hollow")
     parser.add_argument("--committee", type=int, default=4)
     parser.add_argument("--nodes", type=int, help="default: 12 for committees of 4, 17 for 7, and else four more than a committee")
     parser.add_argument("--council", type=int, help="default: 7, or a committee if that is more")
@@ -53,6 +54,9 @@ def parser():
     # Off by default, since the default charter is what users get. Give 16384 after a change to summaries, and little `--asking`,
     # since they are made between jobs. It has no gain to measure. See journal/checking-summaries.md.
     parser.add_argument("--partition-rows", type=int, help="found with so small a bound and only the drivers' cities, and then raise it, so that summaries are made")
+    # Off by default, since the default window is far larger than an ordeal's trips. Give some hundreds after a change to the
+    # archive. It has no gain to measure. See journal/checking-the-archive.md.
+    parser.add_argument("--indexed-rows", type=int, help="archive the rows beyond so many, with only the drivers' cities; faults begin once some are retired")
     # These two are off by default, to spare the disk. Use them to judge a clean run again, or to look into its nodes.
     # They have no gain to measure, and no journal entry covers them.
     parser.add_argument("--keep", action="store_true", help="keep the record and the logs even if all is well")
@@ -68,10 +72,12 @@ def staged(o, folder):
     entries = record.Record(folder / RECORD)
     entries.add("ordeal", **{key: value for key, value in vars(o).items() if key not in ("binary", "run")})
     edition = f"{o.edition}s" if o.edition else None
-    settings = Settings(o.committee, o.nodes, o.council, f"{o.epoch:.0f}s", edition=edition, has_default_charter=True)
-    if o.partition_rows:
+    settings = Settings(o.committee, o.nodes, o.council, f"{o.epoch:.0f}s", edition=edition, indexed_rows=o.indexed_rows, has_default_charter=True)
+    if o.partition_rows or o.indexed_rows:
         (cities := folder / "cities.txt").write_text("\n".join(CITIES))
-        settings.options = (f"--partition-rows={o.partition_rows}", f"--cities={cities}", "--spare-cities=1")
+        settings.options = (f"--cities={cities}", "--spare-cities=1")
+    if o.partition_rows:
+        settings.options += (f"--partition-rows={o.partition_rows}",)
     with Network.up(o.binary, folder, settings) as network:
         run = Ordeal(o, network, entries)
         try:
@@ -93,6 +99,8 @@ def play(o, folder):
             run = stack.enter_context(staged(o, folder))
             if not run.census(whole=True):
                 raise RuntimeError("the first census was not answered")
+            if o.indexed_rows and not run.demand_retirement(random.Random(o.seed)):
+                raise RuntimeError("no rows were retired")
         except (RuntimeError, OSError, subprocess.SubprocessError) as error:
             print(f"the set-up failed: {error}")
             sys.exit(2)

@@ -8,6 +8,7 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from .. import commands, failing_disk
+from ..faults.power import Disk
 from ..links import CLIENTS, NODES, as_group, dropping
 from ..network import PATIENCE, clock_ahead
 from .clients import Run
@@ -20,10 +21,10 @@ ALONE = ["short", "plug", "leave", "grow", "decree"]
 BEARABLE = ["kill", "pause", "cut", "wipe", "rollback", "rot", "lie", "vanish"]
 DEFAULT = [it for it in dict.fromkeys(OVERLAPPING + SPOILING + ALONE) if it != "decree"]
 # Later kinds strike only if they are named, so that a seed keeps its faults.
-OVERLAPPING += ["clock", "fail"]
-SPOILING += ["lies", "ruin"]
+OVERLAPPING += ["clock", "fail", "power"]
+SPOILING += ["lies", "ruin", "hollow"]
 ALONE += ["ruin"]
-BEARABLE += ["clock", "lies", "fail"]
+BEARABLE += ["clock", "lies", "fail", "hollow"]
 FAULTS = list(dict.fromkeys(OVERLAPPING + SPOILING + ALONE))
 
 
@@ -106,6 +107,17 @@ class Faults(Run):
                 meanwhile()
             finally:
                 [it.signal(signal.SIGCONT) for it in victims]
+
+    def power(self, rng, meanwhile, is_bearable):
+        """Machines lose power, and every write that was not synced. This needs root and loop devices."""
+        with self.claim(rng, self.how_many(rng, is_bearable), name="power") as (victims, fields):
+            with self.down(movers := [it for it in victims if it not in self.disks]):
+                for node in movers:
+                    self.disks[node] = Disk(node.folder, self.root / "network" / f"disk-{node.index}.ext4")
+                    self.disks[node].move_in()
+            meanwhile()
+            with self.down(victims):
+                fields["unsynced"] = sum(self.disks[it].lose_power() for it in victims)
 
     def clock(self, rng, meanwhile, is_bearable):
         """Nodes restart with clocks that are seconds, a minute, an hour or a day out. This needs libfaketime."""
@@ -216,6 +228,16 @@ class Faults(Run):
                             new = bytes(len(old)) if how == "zero" else bytes([old[0] ^ 1 << rng.randrange(8)])
                             file.truncate(at) if how == "cut" else os.pwrite(file.fileno(), new, at)
                             fields["files"].append(f"{how} {path.relative_to(self.network.home)} at {at}")
+        meanwhile()
+
+    def hollow(self, rng, meanwhile, is_bearable):
+        """Running nodes' fragments of the archive become zeros, so they go on saying that they have them."""
+        with self.spoil(rng, "hollow") as (victims, fields):
+            self.unscrubbed.update(victims)
+            fields["bytes"] = 0
+            for path in (path for it in victims for path in (it.folder / "data/fragments").rglob("*") if path.is_file()):
+                with suppress(OSError), open(path, "r+b") as file:
+                    fields["bytes"] += file.write(bytes(path.stat().st_size))
         meanwhile()
 
     def plug(self, rng, meanwhile, is_bearable):

@@ -11,6 +11,7 @@ from ..commands import flattened
 from ..memory import LIMIT_MB
 from ..network import PATIENCE
 from ..promises import Report, Violation, name_of
+from . import archive
 from .clients import lacks_signatures
 from .oracle import ENOUGH, differences, fit, gains, table, trip
 from .questions import ROUTINE, STANDARD
@@ -430,12 +431,16 @@ class Judge:
 
     def coverage(self):
         self.counts.update(f"faults: {it['name']}" for it in self.of["fault"])
-        for field, name in (("dropped", "packets dropped"), ("failed", "calls on a disk that failed")):
+        for field, name in (("dropped", "packets dropped"), ("failed", "calls on a disk that failed"), ("unsynced", "disks that lost writes with their power")):
             self.counts[name] = sum(it.get(field, 0) for it in self.of["fault"])
         self.counts.update(trips=len(self.position), jobs=len(self.job))
         self.counts["most batches in a summary"] = max((part.get("summarised", 0) for it in self.of["status"] for part in it["partitions"]), default=0)
         for last in self.of["status"][-1:]:
             handoffs = [it["handoffs"] for it in last["partitions"]]
             self.counts.update(epochs=last["epoch"], terms=last["term"], partitions=len(handoffs), handoffs=sum(handoffs))
+        if self.run.get("indexed_rows"):
+            self.counts.update(met := archive.coverage(self.of, self.position))
+            for name in (name for name, count in met.items() if not count):
+                self.report.violations.append(Violation("coverage", self.start, f"there were no {name}"))
         for it in self.of["own-error"]:
             self.report.violations.append(Violation("coverage", it["at"], f"the checker itself failed: {it['trace'][-800:]}"))

@@ -56,6 +56,20 @@ class Ordeal(Faults):
         status, gone = self.look(), {it.id for it in self.nodes if it.is_gone}
         return status and all(len(set(it["holders"]) - gone) == self.n for it in status["partitions"]) and status
 
+    def demand_retirement(self, rng):
+        """Every partition must retire further rows. That waits for the summary, whose pages give way to jobs for longer than these
+        epochs last, so the analysts pause."""
+        def has_retired(_):
+            self.settle([self.fresh(rng, self.enrol(rng), count=12)], rng, self.record.now() + PATIENCE)
+            return (now := self.look()) and all(it["archived_rows"] > was.setdefault(it["id"], it["archived_rows"]) for it in now["partitions"])
+
+        was = {it["id"]: it["archived_rows"] for it in self.status["partitions"]}
+        self.lull.set()
+        try:
+            return self.demand("P141", "every partition retires further rows", has_retired, PATIENCE + 3 * self.o.epoch)
+        finally:
+            self.lull.clear()
+
     def calm(self, rng):
         """Nothing is wrong now. Work must finish, and the network must mend whoever was spoilt."""
         for node in (it for it in self.nodes if not it.pid and not it.is_gone):  # it died, and that is on record
@@ -126,6 +140,8 @@ class Ordeal(Faults):
                 time.sleep(rng.uniform(1, 6))
                 self.strike(random.Random(rng.random()))
                 self.calm(random.Random(rng.random()))
+                if self.o.indexed_rows:
+                    self.demand_retirement(random.Random(rng.random()))
             self.finish(rng)
         except Stuck:
             print("the network is stuck", flush=True)
