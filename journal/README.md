@@ -10,6 +10,7 @@ One file for each decision: the problem, the options that were tried, their numb
 - [A hostile review of packs and `saved_at`](review-of-packs.md)
 - [A hostile review of stripes, pieces, volumes, cities and pouches](review-of-stripes.md)
 - [A hostile review of the archive](review-of-the-archive.md)
+- [Checking the archive: an independent record, and two ways to lose it](checking-the-archive.md)
 - [A hostile review of the protocol core](review-of-the-core.md)
 - [A lost record costs one batch at most](lost-records.md)
 - [A node's heap](memory.md)
