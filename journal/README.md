@@ -108,6 +108,7 @@ One file for each decision: the problem, the options that were tried, their numb
 - [Reading the archive](reading-the-archive.md)
 - [Running a job without agreeing on its progress](running-jobs.md)
 - [Samples: studying the past](samples.md)
+- [Revising a study](revisions.md)
 - [Saving: batches, and what goes in them](saving.md)
 - [Scheduling jobs, and the path of a round](scheduling.md)
 - [Seven crates for a node, and the circles that are left](crates-of-a-node.md)

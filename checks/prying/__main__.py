@@ -7,7 +7,7 @@ import tempfile
 from collections import Counter
 from pathlib import Path
 
-from . import campaign, decrees, differences, mixtures, overlaps, pseudonyms, remains, samples, signatures
+from . import campaign, decrees, differences, mixtures, overlaps, pseudonyms, remains, revisions, samples, signatures
 
 parser = argparse.ArgumentParser(prog="prying", description=__doc__)
 parser.add_argument("--binary", type=Path, required=True, help="the ledgerline program")
@@ -40,13 +40,15 @@ def each_on_its_own(attacks, rules, on_its_own=campaign.on_its_own):
 
 def no_rules():
     of_samples = each_on_its_own(samples.ATTACKS, samples.ALL_COUNT, samples.on_its_own)
-    return all(of_samples + on_the_target(campaign.NO_RULES) + each_on_its_own(differences.ATTACKS + overlaps.ATTACKS + mixtures.ATTACKS, campaign.NO_RULES))
+    of_revisions = each_on_its_own(revisions.ATTACKS, samples.ALL_COUNT, revisions.on_its_own)
+    return all(of_samples + of_revisions + on_the_target(campaign.NO_RULES) + each_on_its_own(differences.ATTACKS + overlaps.ATTACKS + mixtures.ATTACKS, campaign.NO_RULES))
 
 
 def default_rules():
     attacks = differences.ATTACKS + differences.OF_VERDICTS + overlaps.ATTACKS + mixtures.ATTACKS
     found = on_the_target(campaign.DEFAULT_RULES) + each_on_its_own(attacks, campaign.DEFAULT_RULES)
     found += each_on_its_own(samples.ATTACKS, campaign.DEFAULT_RULES, samples.on_its_own)
+    found += each_on_its_own(revisions.ATTACKS, campaign.DEFAULT_RULES, revisions.on_its_own)
     return not any(found + each_on_its_own(signatures.ATTACKS, signatures.RULES) + each_on_its_own(decrees.ATTACKS, campaign.DEFAULT_RULES))
 
 

@@ -17,6 +17,7 @@ class Outcome(Enum):
     GRID = "^the question tells trips apart"
     TWO_FORMS = "use it once"
     ARITHMETIC = "could pick out"
+    AIMED = "went into an earlier quantile"
 
     @classmethod
     def of(cls, reason: str) -> "Outcome | None":

@@ -21,12 +21,15 @@ MONDAYS = ["2027-03-01", "2027-03-08", "2027-03-15", "2027-03-22"]
 INSPECTION = """
 ledgerline series $WEEKLY --json >series.json
 ledgerline result $EFFECT --json >effect.json
+ledgerline result $REVISED --json >revised.json
 ledgerline jobs --json >jobs.json
 ledgerline export $(grep -m1 -oP '"job":"\\K\\w+' series.json) --out run.exhibit
 ledgerline verify run.exhibit --json >run.json
 ledgerline export $WEEKLY --out weekly.exhibit || echo $? >export.json
 tail -n +3 effect.toml >whole.toml
-for file in effect whole; do ledgerline study $file.toml --json >$file-again.json || true; done
+ledgerline study effect.toml --json >effect-again.json || true
+signed query "SELECT count(*) FROM trips WHERE tip_cents > 0"
+ledgerline study whole.toml --json >whole-again.json || true
 """
 
 
@@ -40,7 +43,8 @@ def tutorial(binary, tmp_path_factory):
         *steps,
         INSPECTION,
         last,
-        "ledgerline verify effect.exhibit --json >verified.json",
+        "ledgerline verify effect.exhibit --json >verified.json\n",
+        "ledgerline verify revised.exhibit --json >verified-revised.json",
     ]
     path = f"{Path(binary).resolve().parent}{os.pathsep}{os.environ['PATH']}"
     command = ["timeout", str(studies.PATIENCE), "bash", "-c", "".join(script)]
@@ -118,6 +122,31 @@ def test_the_difference_in_differences_is_statsmodels_and_a_colleague_verifies_i
         "1/8 of the drivers (ranges 16 to 31) saved on or after 2027-03-08 and before 2027-03-30"
         in printed.rpartition("certifies")[2]
     )
+
+
+def test_the_revision_is_of_the_same_trips_and_a_colleague_verifies_it(tutorial):
+    folder, printed = tutorial
+    first = next(line for line in lines(folder / "effect.json") if "name" in line)
+    table, placebo, controlled = revised = [line for line in lines(folder / "revised.json") if "name" in line]
+    assert all(table[it] == first[it] for it in ["rows", "n", "version", "since", "sample", "ranges", "saved"])
+    assert table["again"] == first["job"] != table["job"]
+
+    columns = "*, city = 'seattle' AS treated, started_at >= '2027-03-15' AS after, started_at >= '2027-03-08' AS early"
+    trips = trips_of(folder, first).execute(f"SELECT {columns} FROM trips").df()
+    for fit, formula, rows, effect in [
+        (placebo, "hourly_pay ~ treated * early", trips[~trips.after], 0),
+        (controlled, "hourly_pay ~ treated * after + distance_m", trips, 300),
+    ]:
+        theirs = ols(formula, rows).fit(cov_type="cluster", cov_kwds={"groups": rows.driver_id.factorize()[0]})
+        # Only statsmodels puts the numbers last.
+        terms = sorted(fit["cov"]["terms"], key=lambda it: it == "distance_m")
+        assert [float(Fraction(fit["coef"][it])) for it in terms] == pytest.approx(list(theirs.params), rel=1e-8)
+        assert [fit["se"][it] for it in terms] == pytest.approx(list(theirs.bse), rel=1e-5)
+        assert fit["n"] == len(rows) and abs(theirs.params.iloc[3] - effect) < 100
+
+    for verified, line in zip(lines(folder / "verified-revised.json"), revised, strict=True):
+        assert all(verified.get(it) == line.get(it) for it in ["name", "version", "again", "rows", "coef", "se"])
+    assert f"It revises study {first['job']}" in printed.rpartition("certifies")[2]
 
 
 def test_what_is_used_up_is_refused_before_review(tutorial):

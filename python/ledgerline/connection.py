@@ -91,13 +91,17 @@ class Connection:
         self,
         file: str | PathLike[str],
         *,
+        again: str | None = None,
         version: Version = None,
         without_lost: bool = False,
         timeout: float = ANSWER_PATIENCE,
         progress: Progress | None = None,
     ) -> Study:
-        """Answers all the questions of a TOML file, with one review and on one version."""
-        if "every" in (question := _study(file))["heading"]:
+        """Answers all the questions of a TOML file, with one review and on one version.
+
+        `again` is the `job` of an earlier study. The questions then revise that one, on its very trips.
+        """
+        if "every" in (question := _study(file) | {"again": again})["heading"] and not again:
             raise ValueError("a standing study has no one answer; send it with `submit_study`, and read it with `series`")
         job = self._ask(question, version, without_lost, timeout)
         return cast(Study, job.result(timeout=timeout, progress=progress))
@@ -122,9 +126,11 @@ class Connection:
         """The same for a regression."""
         return self._submit(_regression(formula, where, se), version, without_lost)
 
-    def submit_study(self, file: str | PathLike[str], *, version: Version = None, without_lost: bool = False) -> Job:
+    def submit_study(
+        self, file: str | PathLike[str], *, again: str | None = None, version: Version = None, without_lost: bool = False
+    ) -> Job:
         """The same for a study. Send the job's `id` to the reviewers, and come back for its `result`."""
-        return self._submit(_study(file), version, without_lost)
+        return self._submit(_study(file) | {"again": again}, version, without_lost)
 
     def job(self, name: str) -> Job:
         """Anybody's job, by its `id`."""
@@ -153,10 +159,10 @@ class Connection:
         position = self._position(version)
         # However short the wait for its answer, a question gets the time to reach the log.
         timeout = max(timeout, PATIENCE)
-        heading = question.pop("heading", {})
-        job = self._session.ask((json.dumps(question), json.dumps(heading)), position, without_lost, timeout)
+        heading, again = question.pop("heading", {}), question.pop("again", None)
+        job = self._session.ask((json.dumps(question), json.dumps(heading), again), position, without_lost, timeout)
         # The log has the ranges and the dates that a heading has come to.
-        return self.job(job) if heading else Job(job, question, True, position, self._session)
+        return self.job(job) if heading or again else Job(job, question, True, position, self._session)
 
     def _position(self, version: Version) -> int | None:
         if isinstance(version, str) and version != "last":

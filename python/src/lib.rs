@@ -85,16 +85,19 @@ impl Session {
     fn ask(
         &self,
         py: Python<'_>,
-        asked: (String, String),
+        asked: (String, String, Option<String>),
         version: Option<u64>,
         without_lost: bool,
         seconds: f64,
     ) -> PyResult<String> {
-        let scope = ledgerline_client::Scope { version: version.map(Position), without_lost };
         let (study, heading) = (serde_json::from_str(&asked.0), serde_json::from_str(&asked.1));
         let file = StudyFile { study: study.map_err(bad_input)?, heading: heading.map_err(bad_input)? };
-        let (question, sent) =
-            (self.wait(py, seconds, self.client.framed(file), || Ok(()))?.map_err(bad_input)?, OnceLock::new());
+        let placing = self.client.placed(file, version.map(Position), asked.2.as_deref().map(parse).transpose()?);
+        let (question, version) = self.wait(py, seconds, placing, || Ok(()))?.map_err(|why| match why {
+            ledgerline_client::Refused::Planned(mistake) => bad_input(mistake),
+            other => refused(other),
+        })?;
+        let (scope, sent) = (ledgerline_client::Scope { version, without_lost }, OnceLock::new());
         let asking = self.client.ask_from(&self.home, &self.key, question, scope, |job| _ = sent.set(job));
         let job = match (self.wait(py, seconds, asking, || Ok(())), sent.get()) {
             (Err(late), Some(job)) if late.is_instance_of::<PyTimeoutError>(py) => {

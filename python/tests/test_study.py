@@ -66,6 +66,15 @@ def test_one_review_gives_each_answer_by_name_and_one_exhibit(folder):
     with pytest.raises(ledgerline.Refused, match="could count no upload"):
         pool.submit_study(folder / "study.toml")
 
+    further = '[[question]]\nname = "waits"\nsql = "SELECT sum(wait_s) FROM trips"\n'
+    (folder / "revised.toml").write_text(STUDY + further)
+    job = pool.submit_study(folder / "revised.toml", again=study.job)
+    for group in range(2):
+        run("--network", folder / "pool", "group", "--key", folder / f"pool/keys/group-{group}.key", "approve", job.id)
+    revised = job.result(**PATIENT)
+    assert (revised.version, revised["tips"].rows) == (study.version, study["tips"].rows)
+    assert (revised.question["again"], revised["waits"].rows) == (study.job, [(taken.wait_s.sum(),)])
+
 
 def test_a_mistake_in_the_file_is_named(folder):
     (folder / "bad.toml").write_text(STUDY.replace("where", "filter"))

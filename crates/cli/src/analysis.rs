@@ -202,15 +202,15 @@ impl Rejoin {
 
 impl Asking {
     pub(crate) async fn ask(&self, options: &Options, home: &Home, question: Question) -> anyhow::Result<()> {
-        self.ask_under(options, home, Heading::default(), question).await
+        self.ask_under(options, home, (Heading::default(), None), question).await
     }
 
-    /// Only a study may have a heading.
+    /// Only a study may have a heading, or revise another.
     pub(crate) async fn ask_under(
         &self,
         options: &Options,
         home: &Home,
-        heading: Heading,
+        (heading, again): (Heading, Option<JobId>),
         question: Question,
     ) -> anyhow::Result<()> {
         let (output, key) = (options.output(), home.key("analyst")?);
@@ -220,8 +220,8 @@ impl Asking {
                 Some(named) => Some(named.position(&client, output).await?),
                 None => None,
             };
-            let framed = client.framed(StudyFile { heading, study: question.clone() }).await;
-            let question = framed.map_err(|why| refuse(why.into(), &question, output))?;
+            let placed = client.placed(StudyFile { heading, study: question.clone() }, version, again).await;
+            let (question, version) = placed.map_err(|why| refuse(why, &question, output))?;
             // A mistake in the question is told before anything else is waited for.
             let (latest, format) = (client.format(None).await, client.format(version).await);
             let planned =

@@ -6,10 +6,11 @@ use std::time::Duration;
 use futures::future::OptionFuture;
 use indicatif::{DecimalBytes, HumanCount, HumanDuration};
 use ledgerline_client::{
-    ArchiveRead, Client, Futile, Listed, Outlook, Refused, Sampled, Standing, UsesUp, explanation, spending,
+    ArchiveRead, Client, Futile, Listed, Outlook, Refused, Sampled, Standing, UsesUp, explanation, named_version,
+    spending,
 };
 use ledgerline_engine::{Estimate, Job, Link, Pool, Terms};
-use ledgerline_ledger::{Answer, Extent, Partition, Position, Rejection, Roster, State};
+use ledgerline_ledger::{Answer, Extent, Partition, Position, Roster, State};
 use ledgerline_query::{Plan, Question, Refusal, date_of};
 use ledgerline_sharing::Digest;
 use serde_json::json;
@@ -33,7 +34,7 @@ pub(crate) async fn explain(
     let (state, intake) = (&current.state, current.state.jobs().intake());
     let declaration =
         ledgerline_client::weigh(client.network(), client.replica().format(version), question)?.declaration;
-    let named = version.map(|named| state.jobs().version(named).ok_or(Rejection::UnknownVersion(named))).transpose()?;
+    let named = named_version(state, question, version)?;
     let extent = intake.read(declaration, named.map_or(state.extent(), |it| it.extent));
     let widest = intake.widest(declaration, state.widest_read(), state.partitions().len());
     let fullest = state.partitions().max_by_key(|partition| partition.extent.logbooks);
@@ -75,7 +76,7 @@ pub(crate) async fn explain(
         "stock": {"masks": masks},
         "wait_seconds": seconds,
         "uses_up": uses_up,
-        "frame": question.frame(),
+        "frame": question.trips_frame(),
         "sampled": question.frame().and_then(|frame| Sampled::of(client.network(), &current, frame)),
         "questions": outlook,
         "futile": futile,

@@ -156,10 +156,11 @@ pub(crate) fn words(question: &Question) -> String {
             let filter = filter.as_ref().map(|filter| format!(", where {filter}")).unwrap_or_default();
             format!("{}, with {}", plain(&format!("{formula}{filter}")), kind_of(*errors))
         }
-        Question::Study(questions) | Question::Framed(questions, _) => {
+        Question::Study(questions) | Question::Framed(questions, _) | Question::Revised(questions, _) => {
             let line = |it: &NamedQuestion| format!("\n    {}: {}", plain(&it.name), words(&it.question));
-            let frame =
-                question.frame().into_iter().flat_map(|it| it.description()).map(|line| format!("\n    {line}"));
+            let revision = question.revision().map(|it| it.description());
+            let frame = question.trips_frame().into_iter().flat_map(|it| it.description());
+            let frame = revision.into_iter().chain(frame).map(|line| format!("\n    {line}"));
             format!("A study:{}{}", String::from_iter(frame), String::from_iter(questions.iter().map(line)))
         }
     }

@@ -5,9 +5,10 @@ use std::io::Read;
 use std::path::PathBuf;
 
 use clap::Args;
+use ledgerline_ledger::JobId;
 use ledgerline_query::StudyFile;
 
-use crate::analysis::Asking;
+use crate::analysis::{Asking, parse_job};
 use crate::output::plain;
 use crate::{Failure, Options};
 
@@ -19,6 +20,9 @@ pub struct Study {
     /// TOML, with a [[question]] for each table: a name, and either sql, or a formula and perhaps where and se. At its top it may
     /// have saved = [FROM, TO], sample = "1/16", and every = "week" or "month"
     file: PathBuf,
+    /// Put FILE's questions to the very trips of this earlier study. A study can be revised twice
+    #[arg(long, value_name = "JOB", value_parser = parse_job, conflicts_with = "version")]
+    again: Option<JobId>,
     #[command(flatten)]
     asking: Asking,
 }
@@ -27,7 +31,7 @@ impl Study {
     pub async fn run(self, options: &Options) -> anyhow::Result<()> {
         let unusable = |why| Failure::BadInput(plain(&format!("{}: {why}. Nothing was sent", self.file.display())));
         let StudyFile { heading, study } = self.read().map_err(unusable)?;
-        self.asking.ask_under(options, &options.home()?, heading, study).await
+        self.asking.ask_under(options, &options.home()?, (heading, self.again), study).await
     }
 
     fn read(&self) -> anyhow::Result<StudyFile> {

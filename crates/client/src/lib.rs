@@ -25,7 +25,7 @@ pub use analyst::{
     ArchiveRead, Backlog, BadExhibit, Brief, Caveats, Earlier, Exhibit, Futile, Headway, Holdup, Interim,
     LastPublished, Listed, Listing, Outlook, Precedents, Prospect, Refused, Run, Sampled, Scope, SeriesSoFar, Shown,
     Similar, Standing, TooMuchArchive, UsesUp, Weighed, check_whole, explanation, framed, held_because, is_interim,
-    offered_version, printed_row, printed_table, spending, weigh,
+    named_version, offered_version, printed_row, printed_table, spending, weigh,
 };
 pub use backoff::Backoff;
 pub use catalogues::Catalogues;

@@ -185,5 +185,7 @@ features! {
         StandingSummaries,
         /// Reserved drivers, samples of them, and standing studies.
         Samples,
+        /// A study can be revised.
+        Revisions,
     }
 }

@@ -101,7 +101,9 @@ async fn vet(work: &Arc<Work>) -> Result<(), String> {
     planned.map_err(ToString::to_string)?;
     // Nobody signs for a standing study's run, or weighs it. Its reviewers read the study.
     let standing = work.node.replica().current().state.series_of(&work.request).map(|series| series.asked);
-    if work.node.network().parameters().reviewers > 0 && !weighed.declaration.is_standard() {
+    // Those of a revision read it with the cities of its version.
+    let is_revision = work.request.question.revision().is_some();
+    if work.node.network().parameters().reviewers > 0 && !weighed.declaration.is_standard() && !is_revision {
         let (own, as_asked) = (work.clone(), work.node.replica().format(standing.or(Some(work.asked))));
         work.compute(move || Plan::check_meaning(as_asked.schema(), own.format.schema(), &own.request.question))
             .await

@@ -213,6 +213,7 @@ impl Entry {
             },
             Self::Amendment(_) => Feature::CarriedRecords,
             Self::Proposal(_) | Self::Installation(_) => Feature::Switches,
+            Self::Job(request) if request.statement.question.revision().is_some() => Feature::Revisions,
             Self::Job(request) if request.statement.question.frame().is_some() => Feature::Samples,
             Self::Job(request) if matches!(request.statement.declaration, crate::Declaration::ReviewOf(..)) => {
                 Feature::Samples
@@ -371,6 +372,8 @@ pub enum Rejection {
     CannotArchive,
     #[error(transparent)]
     Sample(#[from] crate::BadSample),
+    #[error(transparent)]
+    Revision(#[from] crate::BadRevision),
 }
 
 impl Rejection {

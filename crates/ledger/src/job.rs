@@ -129,6 +129,11 @@ impl Job {
         if self.archived_rows() > 0 { Lane::Archive } else { Lane::of(self.request.weight) }
     }
 
+    /// The position with whose cities its reviewers read it. A revision has those of its study.
+    pub fn reviewed_at(&self) -> Position {
+        self.request.version.filter(|_| self.request.question.revision().is_some()).unwrap_or(self.asked)
+    }
+
     /// Whether it is admitted, and may not begin until it has passed the sums test.
     pub fn awaits_test(&self) -> bool {
         matches!(self.testing, Testing::Due | Testing::Begun)
@@ -208,6 +213,12 @@ fn question_bytes(request: &JobRequest) -> usize {
     borsh::object_length(&request.question).unwrap_or(usize::MAX) - frame.unwrap_or(0)
 }
 
+/// The same without what a revision carries of its study, which the log has bounded already.
+fn own_bytes(request: &JobRequest) -> usize {
+    let carried = request.question.revision().and_then(|revision| borsh::object_length(revision).ok());
+    question_bytes(request) - carried.unwrap_or(0)
+}
+
 /// A job that has its outcome, or was cancelled or aborted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Finished {
@@ -285,6 +296,9 @@ pub struct Jobs {
     /// Likewise, from rules 4 on.
     #[borsh(skip)]
     pub(crate) reserve: Reserve,
+    /// Likewise. The study that was answered last is last.
+    #[borsh(skip)]
+    pub(crate) revisable: Arc<Vec<crate::Revisable>>,
 }
 
 /// What rules 1 did not keep about jobs.
@@ -444,13 +458,16 @@ impl Jobs {
         let (analyst, request) = (request.signer, &request.statement);
         let is_timely =
             request.made_ms.abs_diff(present.unix_ms) <= REQUEST_LIFE_MS && request.seen < present.version.position;
+        let revised = request.question.revision().map(|it| it.digest());
+        let revised = self.revisable.iter().find(|it| Some(it.digest) == revised).map(|it| it.version);
+        let may_name_a_version = request.declaration.is_standard() || revised.is_some();
         if self.get(&id).is_some() || self.finished(&id).is_some() {
             return Err(Rejection::Repeated);
         } else if !is_timely || self.forgotten.get(&analyst).is_some_and(|it| it.may_have(request)) {
             return Err(Rejection::Expired);
-        } else if question_bytes(request) > MAX_QUESTION_BYTES {
+        } else if own_bytes(request) > MAX_QUESTION_BYTES {
             return Err(Rejection::TooLarge);
-        } else if present.parameters.has_editions() && request.version.is_some() && !request.declaration.is_standard() {
+        } else if present.parameters.has_editions() && request.version.is_some() && !may_name_a_version {
             return Err(Rejection::NotStandard);
         }
         // Counted apart, so that an analyst whose jobs all wait can still ask about rates, or about an earlier version.
@@ -461,7 +478,8 @@ impl Jobs {
         }
         let tenant =
             Tenant::seek(analyst, vouchers, OPEN_BYTES + question_bytes(request), self.tenants(present.unix_ms))?;
-        let named = request.version.map(|named| self.version(named).ok_or(Rejection::UnknownVersion(named)));
+        let named =
+            request.version.map(|named| revised.or(self.version(named)).ok_or(Rejection::UnknownVersion(named)));
         let rows = self.intake().read(request.declaration, named.transpose()?.unwrap_or(present.version).extent).rows;
         let charge_ms =
             Accounts::charge_ms(request.weight, rows.min(present.indexed_rows.unwrap_or(rows)), present.partitions);
@@ -525,6 +543,11 @@ impl Jobs {
         let needs_none = job.is_standard() || frame.is_some_and(|frame| matches!(frame.when, When::Run { .. }));
         if job.aborted.is_none() && (needs_none || job.approvers(&reviewers.groups).len() >= reviewers.needed) {
             match job.request.version.and_then(|named| self.versions.get(named)) {
+                _ if let Some(revision) = job.request.question.revision() => {
+                    let (digest, all) = (revision.digest(), Arc::make_mut(&mut self.revisable));
+                    let at = all.iter().position(|it| it.digest == digest).expect("the state has just checked it");
+                    job.admit(all.remove(at).version)
+                }
                 Some(named) => job.admit(named),
                 None if frame.is_some_and(|it| it.schedule().is_some()) => {
                     (job.stage, job.deadline_ms) = (Stage::Standing, None)

@@ -126,6 +126,7 @@ pub use snapshot::{CertifiedSnapshot, Checkpoint, Endorsed, Snapshot, SnapshotEr
 pub use span::Span;
 pub use split::Forebear;
 pub use state::{Accepted, Filling, Scan, State};
+pub use study::{BadRevision, Revisable};
 pub use summary::{Summary, SummaryDue, Update};
 pub use turnout::Turnout;
 pub use verdict::{Accusation, Finding, Named, Oath};

@@ -4,9 +4,10 @@
 //! cell's drivers. `docs/design/privacy.md` says what that guarantees.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use ledgerline_sharing::Digest;
 
 use crate::contributors::Contributors;
-use crate::{Parameters, Version};
+use crate::{JobId, Parameters, Position, Version};
 
 /// What approved jobs have used up. Rules 1 did not keep this.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -39,4 +40,36 @@ impl UsedUp {
     pub fn lacking(&self, parameters: &Parameters) -> usize {
         self.contributors.as_ref().map_or(0, |it| it.lacking(parameters))
     }
+}
+
+/// A study that has been answered, and has a revision left.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Revisable {
+    /// Its job.
+    pub study: JobId,
+    /// That of its last revision, or else its own.
+    pub latest: JobId,
+    /// What all of them run on.
+    pub version: Version,
+    /// The position of the latest's request.
+    pub(crate) asked: Position,
+    /// That of the [`Revision`](ledgerline_query::Revision) which the next must carry.
+    pub(crate) digest: Digest,
+}
+
+/// Why a study cannot be revised.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]
+#[allow(missing_docs)]
+pub enum BadRevision {
+    #[error(
+        "only a study that has been answered can be revised: twice, one job at a time, and not once a revision that was admitted has \
+         ended with no answer. `ledgerline result` still gives what it has published"
+    )]
+    Closed,
+    #[error("another revision of that study has been admitted since this was written; ask again")]
+    Overtaken,
+    #[error(
+        "a decree or a switch of rules has ended that study's revisions. `ledgerline result` still gives what it has published"
+    )]
+    Lapsed,
 }

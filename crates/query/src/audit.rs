@@ -10,6 +10,7 @@
 //! [`span`] is the elimination. None of those knows how many questions the figures came from. [`amounts`] has sums audited again,
 //! with only the drivers who add something to them, and [`plain`] refuses the arithmetic that none of this can see through.
 
+mod aiming;
 mod amounts;
 mod figure;
 mod forms;
@@ -30,5 +31,5 @@ pub use self::links::Links;
 pub(crate) use self::omission::{Kept, Omission, Probes};
 pub use self::regression::RegressionAudit;
 pub use self::study::{Auditor, NewLogbooks, StudyAudit};
-pub(crate) use self::study::{Decision, Glossary};
+pub(crate) use self::study::{Decision, Glossary, Past};
 pub use self::table::TableAudit;

@@ -86,7 +86,8 @@ impl<K: Eq + Hash, V> FromIterator<(K, V)> for Memo<K, V> {
     }
 }
 
-fn uncounted<T>(work: impl FnOnce() -> T) -> T {
+/// Does some work outside any budget, and charges nobody for it.
+pub(crate) fn uncounted<T>(work: impl FnOnce() -> T) -> T {
     let (taken, limit) = (TAKEN.get(), LIMIT.replace(u64::MAX));
     let result = work();
     TAKEN.set(taken);

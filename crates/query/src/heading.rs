@@ -53,6 +53,21 @@ impl Heading {
         frame.check().map(|()| Some(frame))
     }
 
+    /// Refuses the heading of a revision's file, unless it only repeats that of the study.
+    pub fn check_agrees(&self, frame: Option<Frame>) -> Result<(), Refusal> {
+        let when = frame.map(|frame| frame.when);
+        let count = |sample: Option<Sample>| sample.map(|it| it.count);
+        let agrees = self
+            .sample
+            .as_deref()
+            .is_none_or(|it| sample(it).is_some() && count(sample(it)) == count(frame.and_then(|it| it.sample)))
+            && self.saved.as_ref().is_none_or(|dates| days(dates).is_ok_and(|it| when == Some(When::Saved(it))))
+            && ((self.every, &self.from, self.runs) == (None, &None, None) || matches!(when, Some(When::Run { .. })));
+        agrees
+            .then_some(())
+            .ok_or(Refusal::Study("a revision reads its study's own trips; leave saved, sample and every out"))
+    }
+
     fn schedule(&self, every: Every, today: u32) -> Result<Schedule, &'static str> {
         let runs = self.runs.map_or(Some(every.most_runs()), |runs| runs.try_into().ok());
         let runs = runs.filter(|runs| (1..=every.most_runs()).contains(runs));

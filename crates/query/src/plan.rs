@@ -2,6 +2,7 @@
 
 mod framing;
 mod guess;
+mod revising;
 mod study;
 
 use std::sync::Arc;
@@ -134,7 +135,7 @@ impl Plan {
             Question::Regression { formula, filter, errors } => {
                 Formula::new(latest, Some(latest), formula, filter.as_deref(), *errors).map(drop)
             }
-            Question::Study(questions) | Question::Framed(questions, _) => questions
+            Question::Study(questions) | Question::Framed(questions, _) | Question::Revised(questions, _) => questions
                 .iter()
                 .try_for_each(|it| Self::proofread(latest, &it.question).map_err(|why| why.of(&it.name))),
         })
@@ -145,7 +146,9 @@ impl Plan {
         let bytes = match question {
             Question::Sql(text) => text.len(),
             Question::Regression { formula, filter, .. } => formula.len() + filter.as_ref().map_or(0, String::len),
-            Question::Study(questions) | Question::Framed(questions, _) => return study::bounded(questions, work),
+            Question::Study(questions) | Question::Framed(questions, _) | Question::Revised(questions, _) => {
+                return study::bounded(questions, work);
+            }
         };
         Refusal::at_most(MAX_TEXT_BYTES, bytes, "bytes")?;
         stacker::grow(STACK + STACK_A_BYTE * bytes, || metered(FOR_A_PLAN, work))
@@ -168,7 +171,7 @@ impl Plan {
                 days = formula.selection.days;
                 (Analysis::Regression(regression.into()), formula.template(), explain::formula(&formula), wording)
             }
-            Question::Study(_) | Question::Framed(..) => {
+            Question::Study(_) | Question::Framed(..) | Question::Revised(..) => {
                 unreachable!("a study has a plan of its own, and none within it")
             }
         };
@@ -216,6 +219,11 @@ impl Plan {
     /// A study's, if it has one.
     pub fn frame(&self) -> Option<Frame> {
         if let Analysis::Study(study) = &self.analysis { study.frame } else { None }
+    }
+
+    /// What it continues, if it is a revision's.
+    pub fn revision(&self) -> Option<&crate::Revision> {
+        if let Analysis::Study(study) = &self.analysis { study.revision.as_ref() } else { None }
     }
 
     /// It reads only the drivers whose pseudonyms have these sample hashes.

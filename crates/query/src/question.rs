@@ -5,8 +5,8 @@ use std::io::{self, Read};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::Frame;
 use crate::formula::{DROPS_THIN, without_option};
+use crate::{Frame, Revision};
 
 /// The public text of a job. With the schema, it determines the plan.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -28,9 +28,12 @@ pub enum Question {
     /// A study that says which uploads it takes, or when it runs. Only the log's state can make one of a [heading](crate::Heading).
     #[serde(skip_deserializing)]
     Framed(Vec<NamedQuestion>, Frame),
+    /// Further questions for a study that has been answered.
+    #[serde(skip_deserializing)]
+    Revised(Vec<NamedQuestion>, Box<Revision>),
 }
 
-/// A question as JSON. Any study has its questions under `study`, and its frame's fields beside that.
+/// A question as JSON. Any study has its questions under `study`, its frame's fields beside that, and under `again` any study that it revises.
 #[derive(Serialize)]
 #[serde(rename_all = "snake_case")]
 enum Printed {
@@ -45,16 +48,21 @@ enum Printed {
         study: Vec<NamedQuestion>,
         #[serde(flatten)]
         frame: Option<Frame>,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        again: Option<String>,
     },
 }
 
 impl From<Question> for Printed {
     fn from(question: Question) -> Self {
+        let frame = question.trips_frame();
+        let again = question.revision().map(|it| ledgerline_sharing::Digest(it.study).to_string());
         match question {
             Question::Sql(text) => Self::Sql(text),
             Question::Regression { formula, filter, errors } => Self::Regression { formula, filter, errors },
-            Question::Study(study) => Self::Study { study, frame: None },
-            Question::Framed(study, frame) => Self::Study { study, frame: Some(frame) },
+            Question::Study(study) | Question::Framed(study, _) | Question::Revised(study, _) => {
+                Self::Study { study, frame, again }
+            }
         }
     }
 }
@@ -82,17 +90,31 @@ fn unless_a_study(reader: &mut impl Read) -> io::Result<Question> {
 impl Question {
     /// A study's. Any other question has none.
     pub fn named_questions(&self) -> &[NamedQuestion] {
-        if let Self::Study(questions) | Self::Framed(questions, _) = self { questions } else { &[] }
+        if let Self::Study(questions) | Self::Framed(questions, _) | Self::Revised(questions, _) = self {
+            questions
+        } else {
+            &[]
+        }
     }
 
-    /// Whether it is a study, with a frame or without.
+    /// Whether it is a study, with a frame or without, or a revision of one.
     pub fn is_study(&self) -> bool {
-        matches!(self, Self::Study(_) | Self::Framed(..))
+        matches!(self, Self::Study(_) | Self::Framed(..) | Self::Revised(..))
     }
 
-    /// A study's, if it has one.
+    /// A study's, if it has one. A revision has none of its own.
     pub fn frame(&self) -> Option<Frame> {
         if let Self::Framed(_, frame) = self { Some(*frame) } else { None }
+    }
+
+    /// The frame of the trips that it reads: its own, or that of the study which it revises.
+    pub fn trips_frame(&self) -> Option<Frame> {
+        self.revision().map_or(self.frame(), |revision| revision.frame)
+    }
+
+    /// What it continues, if it is a revision.
+    pub fn revision(&self) -> Option<&Revision> {
+        if let Self::Revised(_, revision) = self { Some(revision) } else { None }
     }
 
     /// The same study in a frame.

@@ -23,11 +23,13 @@ export interface Frame extends Heading {
   series?: string;
   period?: string;
   started?: Dates;
+  /** The study that it revises. The page shows revisions, and cannot ask for one. */
+  again?: string;
 }
 
-export const fieldsOf = ({ sample, ranges, saved, series, period, started }: Frame): Frame => ({
+export const fieldsOf = ({ sample, ranges, saved, series, period, started, again }: Frame): Frame => ({
   ...{ sample, ranges, saved },
-  ...{ series, period, started },
+  ...{ series, period, started, again },
 });
 
 const day = (date: string) => Date.parse(date) / 86_400_000;

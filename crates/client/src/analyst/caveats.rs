@@ -34,6 +34,9 @@ pub struct Caveats {
     /// A study's sample, days and period, once it has an answer.
     #[serde(flatten)]
     pub frame: Option<Frame>,
+    /// The study that it revises, likewise.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub again: Option<String>,
     #[serde(skip)]
     small_cities: SmallCities,
 }
@@ -50,6 +53,7 @@ impl Caveats {
             excluded: excluded(state, version),
             may_be_misdated: false,
             frame: None,
+            again: None,
             small_cities: state.jobs().small_cities_in(version),
         }
     }
@@ -63,7 +67,8 @@ impl Caveats {
     /// The same for the answer to a plan that the log has at a position.
     #[must_use]
     pub fn answered(self, state: &State, plan: &Plan, position: Position) -> Self {
-        Self { may_be_misdated: state.may_have_misdated(plan.days(), position), frame: plan.frame(), ..self }
+        let again = plan.revision().map(|it| ledgerline_sharing::Digest(it.study).to_string());
+        Self { may_be_misdated: state.may_have_misdated(plan.days(), position), frame: plan.frame(), again, ..self }
     }
 
     /// The answer that the job's outcome amounts to.

@@ -12,6 +12,7 @@ mod holdup;
 mod listing;
 mod printed;
 mod review;
+mod revision;
 mod sample;
 mod series;
 mod study;
@@ -39,6 +40,7 @@ pub use self::holdup::Holdup;
 pub use self::listing::{Listed, Listing, Standing};
 pub use self::printed::{printed_row, printed_table};
 pub use self::review::{Brief, Precedents, Similar, explanation};
+pub use self::revision::named_version;
 pub use self::sample::{Sampled, framed};
 pub use self::series::{Prospect, Run, SeriesSoFar};
 pub use self::study::{Futile, Outlook, UsesUp, spending};
@@ -167,7 +169,7 @@ impl Client {
         {
             let (network, format, asked) = (self.network().clone(), self.replica().format(version), question.clone());
             let (job, current) = (blocking(move || as_at_home(&network, format, &asked)).await?, self.catch_up().await);
-            let named = version.and_then(|named| current.state.jobs().version(named));
+            let named = named_version(&current.state, &question, version).ok().flatten();
             blocking(move || ArchiveRead::check(&current, &job, named)).await?;
         }
         let mut nonce = Prg::new(&Seed::fresh()).bytes::<8>();

@@ -56,6 +56,7 @@ impl Caveats {
             Answer::Fit(fit) => notes.extend(on_cells_left_out(fit)),
             Answer::Study(_) => {}
         }
+        notes.extend(self.again.iter().map(|study| format!("It revises study {study}, on the very same trips.")));
         notes.extend(self.frame.iter().flat_map(Frame::description));
         notes.extend(held_out.map(|held_out| {
             format!("Every figure is exact for fifteen sixteenths of the trips: all but those where {held_out}.")

@@ -24,6 +24,7 @@ pub fn explanation(network: &Network, plan: &Plan) -> Vec<String> {
     };
     let enough = parameters.has_editions().then(|| {
         let whose = match plan.analysis() {
+            _ if plan.revision().is_some() => "by the uploads that its study counted",
             _ if plan.frame().is_some_and(|it| it.sample.is_some()) => "by uploads that no earlier sample has had",
             Analysis::Study(_) => "who have uploaded since the last study or other approved job",
             _ => "who have uploaded since the last edition",
@@ -121,7 +122,7 @@ impl Brief {
         let (format, question) = (replica.format(job.request.version), job.request.question.clone());
         let others = others.ranked(jobs);
         let own = network.clone();
-        let as_asked = replica.format(Some(job.asked));
+        let as_asked = replica.format(Some(job.reviewed_at()));
         let (plan, mut similar) = blocking(move || {
             let plan = super::as_at_home(&own, format.clone(), &question).and_then(|job| {
                 Plan::check_meaning(as_asked.schema(), format.schema(), &question).map(|()| job.plan().clone())

@@ -40,7 +40,7 @@ pub fn framed(
 
 impl Client {
     /// The study that a file asks for, [as the log now stands](framed).
-    pub async fn framed(&self, file: StudyFile) -> Result<Question, Refusal> {
+    pub(super) async fn framed(&self, file: StudyFile) -> Result<Question, Refusal> {
         if file.heading.is_empty() {
             return Ok(file.study);
         }

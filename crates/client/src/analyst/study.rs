@@ -1,6 +1,6 @@
 //! What can be said of a study before it runs, from what the log shows of the uploads.
 
-use ledgerline_ledger::{BadSample, Extent, Network, Position, Snapshot, State};
+use ledgerline_ledger::{BadRevision, BadSample, Extent, Network, Position, Snapshot, State};
 use ledgerline_query::{Analysis, Class, Days, Guess, NewLogbooks, Plan, Sample, Schedule};
 use serde::Serialize;
 
@@ -16,10 +16,10 @@ pub struct UsesUp {
 }
 
 impl UsesUp {
-    /// `None` if it needs no approval or takes a sample, or if the network has no editions.
+    /// `None` if it needs no approval, takes a sample or is a revision, or if the network has no editions.
     pub fn of(network: &Network, state: &State, plan: &Plan) -> Option<Self> {
         let uses_up = network.parameters().has_editions() && matches!(plan.class(), Class::Review(_));
-        let is_whole = plan.frame().is_none_or(|frame| frame.sample.is_none());
+        let is_whole = plan.frame().is_none_or(|frame| frame.sample.is_none()) && plan.revision().is_none();
         (uses_up && is_whole).then(|| Self { uploads: unused(state).uploads, since: state.jobs().used_up().position.0 })
     }
 
@@ -36,6 +36,9 @@ impl UsesUp {
 
 /// What approving a question would use up, in words. They change with each upload only if they are to say `how_many`.
 pub fn spending(network: &Network, current: &Snapshot, plan: &Plan, how_many: bool) -> Option<String> {
+    if plan.revision().is_some() {
+        return Some("It uses up no upload, and one of the study's two revisions.".into());
+    }
     let Some(uses_up) = UsesUp::of(network, &current.state, plan) else {
         return Some(Sampled::of(network, current, plan.frame()?)?.to_string());
     };
@@ -69,6 +72,9 @@ pub enum Futile {
     /// The log would not take its sample.
     #[error(transparent)]
     Sample(#[from] BadSample),
+    /// The log would not take it as a revision.
+    #[error(transparent)]
+    Revision(#[from] BadRevision),
     /// It stands on the whole pool, and several of its runs would be due at once.
     #[error("its first run would use up the uploads of the other past periods; take a sample, or begin it later")]
     Belated,
@@ -78,6 +84,9 @@ impl Futile {
     /// Fails for a study that needs approval, and whose drivers are none of them new.
     pub fn check(network: &Network, current: &Snapshot, plan: &Plan) -> Result<(), Self> {
         let (state, is_study) = (&current.state, matches!(plan.analysis(), Analysis::Study(_)));
+        if let Some(revision) = plan.revision() {
+            return Ok(state.check_revision(revision).map(drop)?);
+        }
         plan.frame().map_or(Ok(()), |frame| state.check_sample(network, current.tip.moment, frame))?;
         let Some(UsesUp { uploads, since }) = UsesUp::of(network, state, plan).filter(|_| is_study) else {
             return Ok(());
@@ -130,9 +139,9 @@ pub struct Outlook {
 }
 
 impl Outlook {
-    /// That of each question, if the plan is of a study that is audited.
+    /// That of each question, if the plan is of a study that is audited. A revision's analyst has the study's answers to go by.
     pub fn of(network: &Network, current: &Snapshot, plan: &Plan) -> Vec<Self> {
-        let Analysis::Study(study) = plan.analysis() else { return Vec::new() };
+        let (Analysis::Study(study), None) = (plan.analysis(), plan.revision()) else { return Vec::new() };
         let Extent { logbooks, rows, .. } = countable(network, current, plan);
         let guesses = study.guesses(NewLogbooks { count: logbooks, rows }, network.parameters().min_drivers);
         let outlook = |((name, cells), Guess { whole_cells, is_thin, advice }): ((&String, usize), Guess)| Self {

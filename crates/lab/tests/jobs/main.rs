@@ -21,6 +21,7 @@ mod packs;
 mod queries;
 mod ratios;
 mod regressions;
+mod revisions;
 mod robust;
 mod rounding;
 mod secrecy;

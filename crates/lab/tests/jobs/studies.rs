@@ -10,10 +10,10 @@ use ledgerline_query::{
 use crate::audited_tables::{AS_USUAL, Change, ON_LYFT, crowds};
 use crate::oracle::{self, Dice, Trips};
 
-const PAY: &str = "SELECT sum(base_pay_cents) FROM trips";
-const BY_CITY: &str = "SELECT city, sum(base_pay_cents) FROM trips GROUP BY city";
-const IN_LIMA: Change = |it| it.city = "lima".into();
-const IN_PUNE: Change = |it| it.city = "pune".into();
+pub const PAY: &str = "SELECT sum(base_pay_cents) FROM trips";
+pub const BY_CITY: &str = "SELECT city, sum(base_pay_cents) FROM trips GROUP BY city";
+pub const IN_LIMA: Change = |it| it.city = "lima".into();
+pub const IN_PUNE: Change = |it| it.city = "pune".into();
 const HELD_OUT: Change = |it| it.started_at = "2024-03-05T10:20:04Z".parse().unwrap();
 
 pub fn is_held_out(trip: &Trip) -> bool {
@@ -68,7 +68,7 @@ pub fn table(answer: &StudyAnswer, at: usize) -> &Rows {
     if let Ok(Answer::Rows(rows)) = &answer.questions[at].answer { rows } else { panic!("{answer:?}") }
 }
 
-fn fit(answer: &StudyAnswer, at: usize) -> &Fit {
+pub fn fit(answer: &StudyAnswer, at: usize) -> &Fit {
     if let Ok(Answer::Fit(fit)) = &answer.questions[at].answer { fit } else { panic!("{answer:?}") }
 }
 

@@ -1,10 +1,14 @@
 //! A search of small random histories of studies for a combination of sums that rests on two drivers, and is not one of standard
 //! answers alone. The analyst is given far more of those than it could get: each upload's sums, by city, platform and service, trimmed or not.
+//!
+//! The same search has each study's questions asked one at a time, as revisions, and must find a leak if each of those is audited alone.
 
-use ledgerline_query::{Service, Trip, Value};
+use ledgerline_lab::rehearsal::Rehearsal;
+use ledgerline_query::{Rows, Service, Trip, Value};
 
 use crate::oracle::{Dice, Trips};
 use crate::overlaps::rank;
+use crate::revisions::Revised;
 use crate::studies::{answer, is_held_out, reviewed, table, upload};
 
 const DRIVERS: u64 = 5;
@@ -52,8 +56,8 @@ fn standard(trips: &Trips, first: usize) -> Vec<Vec<i128>> {
     blocks.into_iter().map(weights).collect()
 }
 
-#[test]
-fn no_combination_with_a_studys_sums_rests_on_two_drivers() {
+/// The first history that leaks, if any does when a study's questions are answered so.
+fn search(ask: impl Fn(&Rehearsal, &[String]) -> Vec<Rows>) -> Option<u64> {
     let (mut shown, mut withheld) = (0, 0);
     for seed in 0..50 {
         let (mut dice, mut pool, mut trips) = (Dice::new(seed), reviewed(&Trips::new()), Trips::new());
@@ -67,10 +71,9 @@ fn no_combination_with_a_studys_sums_rests_on_two_drivers() {
             let sql = |[key, filter]: &[Condition; 2]| {
                 format!("SELECT {} AND duration_s > 0, sum(distance_m) FROM trips WHERE {} GROUP BY 1", key.0, filter.0)
             };
-            let answer = answer(&pool, &Vec::from_iter(asked.iter().map(sql)));
-            for (at, [key, filter]) in asked.iter().enumerate() {
-                withheld += table(&answer, at).withheld.len();
-                for row in &table(&answer, at).rows {
+            for (table, [key, filter]) in ask(&pool, &Vec::from_iter(asked.iter().map(sql))).iter().zip(&asked) {
+                withheld += table.withheld.len();
+                for row in &table.rows {
                     let is_in = |it: &Trip| !is_held_out(it) && filter.1(it) && row[0] == Value::Boolean(key.1(it));
                     let sum = trips.iter().filter(|it| is_in(&it.1)).map(|it| i128::from(it.1.distance_m)).sum();
                     assert_eq!(row[1], Value::Integer(sum), "seed {seed}");
@@ -91,8 +94,32 @@ fn no_combination_with_a_studys_sums_rests_on_two_drivers() {
             *weights = firsts.iter().enumerate().map(|(at, &first)| weights[at] - weights[first]).collect();
         }
         let whole = rank(&figures, &trips, &[]);
-        assert!((0..DRIVERS).all(|a| (0..a).all(|b| rank(&figures, &trips, &[a, b]) == whole)), "seed {seed}");
+        if (0..DRIVERS).any(|a| (0..a).any(|b| rank(&figures, &trips, &[a, b]) != whole)) {
+            return Some(seed);
+        }
     }
     println!("{shown} figures were shown, and {withheld} withheld");
     assert!(shown > 80 && withheld > 80, "the search should have both");
+    None
+}
+
+#[test]
+fn no_combination_with_a_studys_sums_rests_on_two_drivers() {
+    let in_one_file = |pool: &Rehearsal, texts: &[String]| {
+        let answer = answer(pool, texts);
+        Vec::from_iter((0..texts.len()).map(|at| table(&answer, at).clone()))
+    };
+    assert_eq!(search(in_one_file), None);
+}
+
+#[test]
+fn nor_does_one_with_its_revisions_unless_each_is_audited_alone() {
+    let revised = |pool: &Rehearsal, texts: &[String]| {
+        let mut study = Revised::default();
+        texts.chunks(1).map(|file| table(&study.ask(pool, file).unwrap(), 0).clone()).collect()
+    };
+    assert_eq!(search(revised), None);
+    assert!(
+        search(|pool, texts| texts.chunks(1).map(|file| table(&answer(pool, file), 0).clone()).collect()).is_some()
+    );
 }

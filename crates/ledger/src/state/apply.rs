@@ -369,12 +369,14 @@ impl State {
     fn ask(&mut self, network: &Network, now: Moment, request: &Signed<JobRequest>) -> Result<Filing, Rejection> {
         let is_routine = self.has(Feature::RoutineQuestions) && request.signer == Routine::analyst();
         let id = request.id(network);
-        // Its sample is no longer free, once the log has it.
-        if request.statement.question.frame().is_some()
+        // Its sample, or its study, is no longer free once the log has it.
+        let question = &request.statement.question;
+        if (question.frame().is_some() || question.revision().is_some())
             && (self.jobs.get(&id).is_some() || self.jobs.finished(&id).is_some())
         {
             return Err(Rejection::Repeated);
         }
+        self.check_revising(&request.statement)?;
         let is_a_run = self.check_frame(network, now, request)?;
         let routine =
             (is_routine && !is_a_run).then(|| self.routine().after(network, self, &request.statement)).transpose()?;
@@ -413,6 +415,7 @@ impl State {
             return Ok(self.conclude_test(network, now, job, outcome));
         } else if let Answer::Published(outputs) = &outcome.answer {
             self.keep_guess(network, &outcome.job, outputs);
+            self.keep_revisable(&outcome.job, outputs);
             Arc::make_mut(&mut self.jobs).keep(outcome.version);
             self.keep_since(outcome.version, self.jobs.since(&outcome.job));
         }

@@ -45,6 +45,7 @@ impl State {
         let mut summarised = self.partitions().filter(|it| it.summaries.has_begun());
         summarised.try_for_each(|partition| partition.summaries.fourth.serialize(writer))?;
         crate::sparse::write(&self.jobs.reserve, writer)?;
+        crate::sparse::write(&self.jobs.revisable, writer)?;
         let mut archiving = self.partitions().filter(|_| self.archiving().is_some());
         archiving.try_for_each(|partition| partition.archive.serialize(writer))
     }
@@ -58,6 +59,7 @@ impl State {
             Arc::make_mut(partition).summaries.fourth = BorshDeserialize::deserialize_reader(reader)?;
         }
         Arc::make_mut(&mut self.jobs).reserve = crate::sparse::read(reader)?;
+        Arc::make_mut(&mut self.jobs).revisable = crate::sparse::read(reader)?;
         for partition in self.partitions.iter_mut().filter(|_| self.fourth.archive_after_ms.is_some()) {
             Arc::make_mut(partition).archive = BorshDeserialize::deserialize_reader(reader)?;
         }

@@ -24,9 +24,10 @@ impl State {
         }
         approval.verify(network)?;
         let Approval(id) = approval.statement;
-        // Another study may have taken its sample since it was asked.
+        // Another study may have taken its sample since it was asked, or another revision its turn.
         let held = self.jobs.get(&id).filter(|job| job.stage == Stage::Held);
         held.and_then(|job| job.request.question.frame()).map_or(Ok(()), |it| self.check_sample(network, now, it))?;
+        held.map_or(Ok(()), |job| self.check_revising(&job.request))?;
         Arc::make_mut(&mut self.jobs).approve(approval.signer, approval.statement, &reviewers, present)?;
         self.follow_release(network, id);
         Ok(self.publish(Event::Approved(approval.clone())))

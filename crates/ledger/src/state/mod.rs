@@ -19,6 +19,7 @@ mod records;
 mod registering;
 mod restoring;
 mod retiring;
+mod revising;
 mod salvaging;
 mod sampling;
 mod slotting;

@@ -17,7 +17,7 @@ impl State {
 
     /// That of a job that is admitted. It never changes.
     pub fn sampling(&self, network: &Network, job: &Job) -> Sampling {
-        let sample = job.request.question.frame().and_then(|frame| frame.sample);
+        let sample = job.request.question.trips_frame().and_then(|frame| frame.sample);
         let Some(version) = job.stage.version().filter(|it| it.since.is_some()).map(|it| it.position) else {
             return Sampling { sample, ..Sampling::default() };
         };

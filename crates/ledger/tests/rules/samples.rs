@@ -1,6 +1,7 @@
 //! Reserved drivers, samples of them, and standing studies.
 
 mod histories;
+mod revisions;
 mod standing;
 
 use std::sync::LazyLock;
@@ -95,7 +96,7 @@ impl Log {
         let job = self.state.jobs().get(&job).unwrap();
         let (version, sampling) = (job.stage.version().unwrap().position, self.state.sampling(&self.network, job));
         let is_on_its_days =
-            self.state.saved_on(job.request.question.frame().map_or(Days::ALL, |it| it.saved()), version);
+            self.state.saved_on(job.request.question.trips_frame().map_or(Days::ALL, |it| it.saved()), version);
         let since = self.state.jobs().new_drivers(job).0.unwrap();
         move |saved, driver| {
             let reads = saved <= version && is_on_its_days(saved) && sampling.reads(saved, driver);

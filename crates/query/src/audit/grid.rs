@@ -153,6 +153,24 @@ impl Grid {
         self.by_atom(&self.keys.sides(&Vec::from_iter(key.levels.iter().map(|level| spelt_out(&level.rows)))))
     }
 
+    /// For each atom, that of a coarser grid which has all its trips, if the keys show one.
+    pub(super) fn within(&self, coarser: &Self) -> Vec<Option<usize>> {
+        let mut found = vec![Some(0); self.atoms.len()];
+        for GridKey { subject, levels, .. } in &coarser.keys.0 {
+            let mut cut = Vec::from_iter(levels.iter().map(|set| subject.among(set)));
+            let last = self.by_atom(&self.keys.sides(&cut));
+            cut.reverse();
+            let first = self.by_atom(&self.keys.sides(&cut)).into_iter().map(|side| Some(levels.len() - 1 - side?));
+            for ((combination, first), last) in found.iter_mut().zip(first).zip(last) {
+                let level = first.filter(|_| first == last);
+                *combination = combination.zip(level).map(|(before, level)| before * levels.len() + level);
+            }
+        }
+        let mut atom_of = vec![None; coarser.keys.combinations()];
+        coarser.atoms().enumerate().for_each(|(atom, own)| own.iter().for_each(|&at| atom_of[at] = Some(atom)));
+        found.into_iter().map(|combination| atom_of[combination?]).collect()
+    }
+
     fn by_atom<T: Copy>(&self, by_combination: &[T]) -> Vec<T> {
         self.atoms().map(|combinations| by_combination[combinations[0]]).collect()
     }

@@ -48,7 +48,7 @@ impl Omission<'_> {
     /// `None` if it has too many cells for a grid, as a regression that needs no audit may.
     pub fn probes(&self, regression: &Regression) -> Option<Probes<'_>> {
         let values = Values { all: regression.numbers.iter().collect(), totals: &[] };
-        let mut probes = self.probes_of(regression.figure(&values).ok()?.0)?;
+        let mut probes = self.probes_of(regression.figure(&values, true).ok()?.0)?;
         let kept = match &self.kept {
             Kept::Atoms(kept) => Some(kept.clone()),
             Kept::Filtered => Some(probes.grid.meeting(&spelt_out(&regression.filter))),

@@ -23,7 +23,7 @@ impl RegressionAudit {
     pub(crate) fn new(schema: &Schema, regression: &Regression) -> Result<Self, Refusal> {
         super::forms::check(regression)?;
         let values = Values { all: regression.numbers.iter().collect(), totals: &[] };
-        let (figure, reads_distance) = regression.figure(&values)?;
+        let (figure, reads_distance) = regression.figure(&values, true)?;
         let weight = if reads_distance { Attribute::Distance.expr() } else { Expr::ONE };
         let grid = Grid::new(Source { schema, subquery: None }, &regression.filter, &[figure])?;
         Ok(Self { grid, weight, schema: schema.clone() })
@@ -83,13 +83,14 @@ impl RegressionAudit {
 }
 
 impl Regression {
-    /// All its sums as one figure, and whether a driver may count in that only by trips that have a distance.
-    pub(super) fn figure(&self, values: &Values) -> Result<(Figure, bool), Refusal> {
+    /// All its sums as one figure, and whether a driver may count in that only by trips that have a distance. Unless it `may_weigh`
+    /// drivers so, the distance is a key.
+    pub(super) fn figure(&self, values: &Values, may_weigh: bool) -> Result<(Figure, bool), Refusal> {
         let mut figure = values.products(&self.numbers)?;
         // Its filter leaves out whatever is NULL.
         figure.rows = Filter::EVERYTHING;
         // Nearly every regression reads the distance. As a key it would cost a mask a trip, and half the grid.
-        let reads_distance = figure.unmark(&Attribute::Distance.expr());
+        let reads_distance = may_weigh && figure.unmark(&Attribute::Distance.expr());
         figure.cut_first_by((0..self.factors()).map(|factor| self.factor(factor)));
         Ok((figure, reads_distance))
     }

@@ -6,19 +6,22 @@
 mod auditor;
 mod guess;
 mod merged;
+mod revision;
 mod words;
 
 use std::sync::Arc;
 
 pub use self::auditor::Auditor;
 pub use self::guess::NewLogbooks;
+use self::revision::Assumed;
+pub(crate) use self::revision::Past;
 pub(crate) use self::words::Glossary;
 use super::amounts::{self, Use, Verdict};
 use super::figure::{Figure, Values, spelt_out};
 use super::keys::{Source, Subject, conditions, grouped};
 use super::span::Cell;
 use super::table::Kinds;
-use super::{Grid, forms};
+use super::{Grid, aiming, forms};
 use crate::filter::conjuncts;
 use crate::linear::Linear;
 use crate::{Analysis, Attribute, Expr, Filter, Refusal, Schema, Table};
@@ -37,7 +40,7 @@ struct Claim {
 #[derive(Clone, Debug, PartialEq, Eq)]
 struct Turn {
     question: usize,
-    /// Each with its group and its figure, if it is a table's.
+    /// Each with its group and its figure. A regression has a group for each cell, and one figure.
     claims: Vec<([usize; 2], Claim)>,
 }
 
@@ -81,23 +84,37 @@ pub struct StudyAudit {
     schema: Schema,
     shapes: Vec<Shape>,
     turns: Vec<Turn>,
+    /// All its questions', each as if its question had no `WHERE`.
+    figures: Vec<Figure>,
+    /// How many questions the study's first file has.
+    first: usize,
+    /// In a revision, what has passed of the earlier files' questions. They come first, and have no turns.
+    earlier: Vec<Assumed>,
 }
 
 impl StudyAudit {
-    /// Also gives each table the audit's tests, in place of its own.
-    pub(crate) fn new(schema: &Schema, analyses: &mut [&mut Analysis]) -> Result<Self, Refusal> {
+    /// Also gives each table the audit's tests, in place of its own. If it is `revising`, the first questions are those of
+    /// that past, and the others have those names.
+    pub(crate) fn new(
+        schema: &Schema,
+        analyses: &mut [&mut Analysis],
+        revising: Option<(&Past, &[&str])>,
+    ) -> Result<Self, Refusal> {
         let asked = Vec::from_iter(analyses.iter().map(|it| Analysis::clone(it)));
         forms::check_together(&asked)?;
         let selections = Vec::from_iter(asked.iter().map(selection));
         let (scope, shared) = scope(&Vec::from_iter(selections.iter().flatten()));
         let values = [false, true].map(|ranked| Values { all: values(&asked, ranked), totals: &[] });
         let (mut figures, mut owners, mut weight) = (Vec::new(), Vec::<(usize, Kinds)>::new(), Expr::ONE);
+        let (past, mut own_rows) = (revising.map(|(past, _)| past), Vec::new());
+        // What has passed rests on the drivers who counted then.
+        let may_weigh = past.is_none_or(|past| past.audit.weight != Expr::ONE);
         for (question, (analysis, selection)) in analyses.iter_mut().zip(&selections).enumerate() {
             let Some(selection) = selection else { continue };
             let own = match &mut **analysis {
                 Analysis::Table(table) => Arc::make_mut(table).figures(&values, true)?,
                 Analysis::Regression(regression) => {
-                    let (figure, reads_distance) = regression.figure(&values[0])?;
+                    let (figure, reads_distance) = regression.figure(&values[0], may_weigh)?;
                     weight = if reads_distance { Attribute::Distance.expr() } else { weight };
                     vec![([true, false], figure)]
                 }
@@ -105,12 +122,26 @@ impl StudyAudit {
             };
             for (kinds, mut figure) in own {
                 let unshared = conjuncts(selection).iter().filter(|it| !shared.contains(it));
+                own_rows.push(figure.rows.clone());
                 figure.rows = Filter::all(unshared.cloned().chain([figure.rows]));
                 owners.push((question, kinds));
                 figures.push(figure);
             }
         }
         cut_by_compared_marks(&mut figures, &scope);
+        let first = past.map_or(asked.len(), |past| past.audit.first);
+        if let Some((past, names)) = revising {
+            let (earlier, further) = asked.split_at(past.passed.len());
+            let of =
+                |question| owners.iter().zip(&figures).filter(move |(owner, _)| owner.0 == question).map(|it| it.1);
+            let filters =
+                past.audit.figures.iter().flat_map(Figure::filters).chain(selections[..earlier.len()].iter().flatten());
+            let known = Vec::from_iter(filters.flat_map(conditions).map(Subject::of));
+            for ((analysis, name), question) in further.iter().zip(names).zip(earlier.len()..) {
+                let own = Vec::from_iter(of(question));
+                aiming::check(analysis, &own, (earlier, first), &known).map_err(|why| why.of(name))?;
+            }
+        }
         let grid = Grid::of_study(Source { schema, subquery: None }, &scope, &figures)?;
 
         let (mut shapes, mut turns) = (vec![Shape::Apart; asked.len()], Vec::new());
@@ -123,16 +154,21 @@ impl StudyAudit {
                 turns.extend(claims.map(|claims| Turn { question, claims }));
             } else {
                 shapes[question] = Shape::Regression { figure: first };
-                let claim =
-                    |part| ([0; 2], Claim { is_quantile: false, parts: vec![part], marks: grid.marks_of(figure) });
-                turns.push(Turn { question, claims: grid.parts(figure).into_iter().map(claim).collect() });
+                let claim = |(at, part)| {
+                    ([at, 0], Claim { is_quantile: false, parts: vec![part], marks: grid.marks_of(figure) })
+                };
+                turns.push(Turn { question, claims: grid.parts(figure).into_iter().enumerate().map(claim).collect() });
             }
         }
         turns.retain(|turn| !turn.claims.is_empty());
         let counted = Filter::all([scope, Filter::untrimmed()]);
         let is_of_table = |figure: usize| matches!(asked[owners[figure].0], Analysis::Table(_));
         let (amounts, uses) = amounts::find(&values[0], &grid, &figures, is_of_table);
-        Ok(Self { grid, counted, weight, amounts, uses, schema: schema.clone(), shapes, turns })
+        let figures = figures.into_iter().zip(own_rows).map(|(figure, rows)| Figure { rows, ..figure }).collect();
+        let (schema, earlier) = (schema.clone(), Vec::new());
+        let mut audit = Self { grid, counted, weight, amounts, uses, schema, shapes, turns, figures, first, earlier };
+        past.map_or(Ok(()), |past| past.continue_in(&mut audit))?;
+        Ok(audit)
     }
 
     /// For each pass of the audit, what must not be zero on the trip that is held out, and on the other. The first needs the amount
@@ -151,13 +187,16 @@ impl StudyAudit {
         Auditor::new(self)
     }
 
-    /// Goes through all of it.
-    pub(crate) fn decide(&self, mut is_fat: impl FnMut(&[usize]) -> bool) -> Vec<Result<Decision, Refusal>> {
+    /// Goes through all of it. There is a decision for each question but those of earlier files.
+    pub(crate) fn decide(
+        &self,
+        mut is_fat: impl FnMut(&[usize]) -> bool,
+    ) -> (Vec<Result<Decision, Refusal>>, Auditor<'_>) {
         let mut auditor = self.auditor();
         while let Some(due) = auditor.due() {
             auditor.take(&Vec::from_iter(due.iter().map(|combinations| is_fat(combinations))));
         }
-        auditor.decisions()
+        (auditor.decisions(), auditor)
     }
 
     fn source(&self) -> Source<'_> {
@@ -183,7 +222,7 @@ impl StudyAudit {
 }
 
 /// The trips that all of a question's figures are of, unless it is audited apart.
-fn selection(analysis: &Analysis) -> Option<Filter> {
+pub(super) fn selection(analysis: &Analysis) -> Option<Filter> {
     match analysis {
         Analysis::Table(table) if table.subquery.is_none() => {
             Some(spelt_out(&Filter::all([table.filter.clone(), table.guard.clone()])))

@@ -3,6 +3,7 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
+use super::revising::Earlier;
 use super::{Analysis, Finishing, MAX_TEXT_BYTES, Plan, STACK};
 use crate::audit::{Decision, Glossary, Kept};
 use crate::budget::{FOR_A_STUDY, metered};
@@ -11,11 +12,11 @@ use crate::lower::Counts;
 use crate::regression::Wording;
 use crate::{
     Answer, Class, Expr, Filter, Fit, Frame, Grouping, HELD_OUT, Measure, NamedAnswer, NamedQuestion, Outputs,
-    Quantile, Question, QuestionOutputs, Refusal, Regression, RegressionAudit, Review, Schema, StandardErrors,
-    StudyAnswer, StudyAudit, StudyOutputs, Table, TableAudit, Verdict,
+    Quantile, Question, QuestionOutputs, Refusal, Regression, RegressionAudit, Review, Revision, Schema,
+    StandardErrors, StudyAnswer, StudyAudit, StudyOutputs, Table, TableAudit, Verdict,
 };
 
-const MAX_QUESTIONS: usize = 32;
+pub(super) const MAX_QUESTIONS: usize = 32;
 const MAX_NAME_CHARACTERS: usize = 120;
 
 /// The plan of a study.
@@ -25,12 +26,15 @@ pub struct Study {
     names: Vec<String>,
     pub(super) plans: Vec<Plan>,
     pub(super) frame: Option<Frame>,
+    pub(super) revision: Option<Revision>,
+    /// For each question that an earlier file of the study had, the course that it took then. It has no part in this audit.
+    pub(super) repeats: Vec<Option<Course>>,
     /// Where there are reviewers, what decides which figures are shown. Some trips are then [held out](HELD_OUT).
     pub audit: Option<StudyAudit>,
 }
 
 /// What is left to do about one question, once the audit has decided.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Course {
     /// It is to be computed.
     Run {
@@ -175,8 +179,24 @@ pub(super) fn bounded<T>(questions: &[NamedQuestion], work: impl FnOnce() -> Res
 
 impl Study {
     fn new(schema: &Schema, study: &Question, reviewers: u32) -> Result<Self, Refusal> {
-        let (questions, frame) = (study.named_questions(), study.frame());
+        let (frame, revision) = (study.trips_frame(), study.revision());
         frame.iter().try_for_each(Frame::check)?;
+        let mut earlier = Earlier::default();
+        for file in revision.iter().flat_map(|it| &it.earlier).filter(|_| reviewers > 0) {
+            let planned = Self::of_file(schema, (&file.questions, frame), reviewers, &mut earlier)?;
+            earlier.conclude(&planned, file)?;
+        }
+        let planned = Self::of_file(schema, (study.named_questions(), frame), reviewers, &mut earlier)?;
+        Ok(Self { revision: revision.cloned(), ..planned })
+    }
+
+    /// Plans one file's questions, and adds them to the `earlier` ones.
+    fn of_file(
+        schema: &Schema,
+        (questions, frame): (&[NamedQuestion], Option<Frame>),
+        reviewers: u32,
+        earlier: &mut Earlier,
+    ) -> Result<Self, Refusal> {
         let (mut plans, mut subqueries) = (Vec::new(), 0);
         for NamedQuestion { name, question } in questions {
             let mut plan = || {
@@ -197,17 +217,19 @@ impl Study {
                 Ok(plan)
             };
             plans.push(plan().map_err(|why: Refusal| why.of(name))?);
-            if plans.iter().any(|plan| plan.days != plans[0].days) {
+            if plans.iter().any(|plan| plan.days != *earlier.days.get_or_insert(plans[0].days)) {
                 return Err(Refusal::Study("every question of a study needs the same bounds on saved_at").of(name));
             }
         }
         if reviewers > 0 {
             withhold_rival_counts(&mut plans);
         }
-        let mut analyses = Vec::from_iter(plans.iter_mut().map(|plan| &mut plan.analysis));
-        let audit = (reviewers > 0).then(|| StudyAudit::new(schema, &mut analyses)).transpose()?;
+        let repeats = Vec::from_iter(questions.iter().map(|it| earlier.course_of(&it.question)));
+        let fresh = questions.iter().zip(&mut plans).zip(&repeats).filter(|(_, repeat)| repeat.is_none());
+        let fresh = fresh.map(|((it, plan), _)| (it.name.as_str(), &mut plan.analysis));
+        let audit = (reviewers > 0).then(|| earlier.audit_with(schema, fresh.collect())).transpose()?;
         let names = questions.iter().map(|it| it.name.clone()).collect();
-        Ok(Self { schema: schema.clone(), names, plans, frame, audit })
+        Ok(Self { schema: schema.clone(), names, plans, frame, revision: None, repeats, audit })
     }
 
     /// Those of its questions, in order.
@@ -231,15 +253,29 @@ impl Study {
                 .map(|plan| Course::Run { plan: plan.clone().into(), cells: Vec::new() })
                 .collect();
         };
-        let course = |(plan, decision)| course(&self.schema, plan, decision).unwrap_or_else(Course::Refused);
-        stacker::grow(STACK, || self.plans.iter().zip(audit.decide(is_fat)).map(course).collect())
+        stacker::grow(STACK, || self.courses_by(audit.decide(is_fat).0))
+    }
+
+    /// The same, given what the audit has made of each question that it had.
+    pub(super) fn courses_by(&self, decisions: Vec<Result<Decision, Refusal>>) -> Vec<Course> {
+        let mut decisions = decisions.into_iter();
+        let mut decided = |plan| {
+            let decision = decisions.next().expect("each question is a repeat, or is audited");
+            course(&self.schema, plan, decision).unwrap_or_else(Course::Refused)
+        };
+        self.plans
+            .iter()
+            .zip(&self.repeats)
+            .map(|(plan, repeat)| repeat.clone().unwrap_or_else(|| decided(plan)))
+            .collect()
     }
 
     /// What it asks and would publish, a sentence or two a line.
     fn description(&self) -> Vec<String> {
         let mut glossary = Glossary::new(&self.schema);
         let unframed = Frame { sample: None, when: crate::When::Saved(self.plans[0].days) };
-        let mut lines = self.frame.unwrap_or(unframed).description();
+        let mut lines = Vec::from_iter(self.revision.iter().map(Revision::description));
+        lines.extend(self.frame.unwrap_or(unframed).description());
         for ((name, plan), number) in self.names.iter().zip(&self.plans).zip(1..) {
             lines.push(format!("Question {number}, named {name:?}. {}", glossary.question(&plan.analysis)));
             lines.extend(glossary.is_abridged.then(|| format!("Question {number} in full: {}", plan.asks.join(" "))));

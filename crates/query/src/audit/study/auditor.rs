@@ -10,6 +10,7 @@ use std::collections::HashSet;
 use std::ops::Range;
 
 use super::merged::Merged;
+use super::revision::{Assumed, Past};
 use super::{Claim, Decision, Shape, StudyAudit, Turn};
 use crate::audit::span::{Cell, Span};
 use crate::budget::{FOR_A_STUDY, metered, taken};
@@ -19,7 +20,7 @@ use crate::{Filter, Refusal};
 /// In each pass. The home makes them all in one attempt. Whatever would come later is taken for thin.
 const MOST_TESTS: usize = 3 * MAX_TESTS / 2;
 
-type Claims = Vec<([usize; 2], Claim)>;
+pub(super) type Claims = Vec<([usize; 2], Claim)>;
 
 /// An audit that is under way. Whoever drives it answers each list of tests that is [due](Self::due), until none is.
 pub struct Auditor<'a> {
@@ -52,6 +53,7 @@ struct Half {
 
 impl<'a> Auditor<'a> {
     pub(super) fn new(audit: &'a StudyAudit) -> Self {
+        let assumed = |question: usize| audit.earlier.get(question).map(|it| it.claims.clone()).unwrap_or_default();
         let mut auditor = Self {
             audit,
             amount: None,
@@ -59,7 +61,7 @@ impl<'a> Auditor<'a> {
             turns: audit.turns.clone().into_iter(),
             half: None,
             tested: Vec::new(),
-            passed: vec![Vec::new(); audit.shapes.len()],
+            passed: Vec::from_iter((0..audit.shapes.len()).map(assumed)),
             unfinished: HashSet::new(),
             showable: HashSet::new(),
             tests_left: MOST_TESTS,
@@ -88,7 +90,7 @@ impl<'a> Auditor<'a> {
             let passed = self.within_budget(question, |it| it.eliminate(&half));
             self.passed[question].extend(passed.into_iter().flatten());
         } else {
-            self.half = self.within_budget(question, |it| it.half(question, true, half.showable()));
+            self.half = self.within_budget(question, |it| it.half(question, true, half.showable(it.published())));
         }
         self.tested.extend((!enough.is_empty()).then_some(half.merged));
         self.begin_turn();
@@ -116,10 +118,15 @@ impl<'a> Auditor<'a> {
         (self.tests_left, self.steps_left) = (MOST_TESTS, FOR_A_STUDY);
         let mut turns = Vec::new();
         for (question, shape) in shapes.iter().enumerate() {
-            let claims = self.having(amount, question);
-            match shape {
-                // Its amounts are among its keys already.
-                Shape::Regression { .. } => self.passed[question] = claims,
+            let mut claims = self.having(amount, question);
+            match (shape, self.audit.earlier.get(question)) {
+                (_, Some(Assumed { failed, .. })) => {
+                    let failed = HashSet::<_>::from_iter(failed);
+                    claims.retain(|(place, _)| !failed.contains(&(amount, *place)));
+                    self.passed[question] = claims;
+                }
+                // Its amounts are among its keys already. In a revision it cannot go before the tables that have been published.
+                (Shape::Regression { .. }, _) if self.audit.earlier.is_empty() => self.passed[question] = claims,
                 _ => turns.extend((!claims.is_empty()).then_some(Turn { question, claims })),
             }
         }
@@ -152,6 +159,11 @@ impl<'a> Auditor<'a> {
         self.passed.iter().flatten().map(|(_, claim)| claim).filter(move |claim| seen.insert(*claim))
     }
 
+    /// Those of them that are earlier files'.
+    fn published(&self) -> HashSet<&Claim> {
+        self.passed[..self.audit.earlier.len()].iter().flatten().map(|(_, claim)| claim).collect()
+    }
+
     fn half(&self, question: usize, is_second: bool, claims: Claims) -> Half {
         let earlier = self.earlier().take_while(|_| is_second && !claims.is_empty());
         let mut merged = Merged::new(&self.audit.grid, earlier.chain(claims.iter().map(|(_, claim)| claim)));
@@ -169,7 +181,8 @@ impl<'a> Auditor<'a> {
         earlier.sort_by_key(|(_, cells)| cells[0].len());
         earlier.iter().for_each(|(is_quantile, cells)| spans[usize::from(*is_quantile)].assume(cells));
         let mut best = admit(spans.clone(), &half.merged, &fat, half.claims.clone());
-        if matches!(self.audit.shapes[half.question], Shape::Regression { .. }) && best.1.len() < half.claims.len() {
+        let may_narrow = matches!(self.audit.shapes[half.question], Shape::Regression { .. }) && self.amount.is_none();
+        if may_narrow && best.1.len() < half.claims.len() {
             // All the trips may differ too little from those that an earlier table has shown. It can then take just those.
             for shown in &self.passed[..half.question] {
                 let other = admit(spans.clone(), &half.merged, &fat, narrowed(&half.claims, shown));
@@ -179,7 +192,7 @@ impl<'a> Auditor<'a> {
         best.1
     }
 
-    pub(super) fn decisions(mut self) -> Vec<Result<Decision, Refusal>> {
+    pub(super) fn decisions(&mut self) -> Vec<Result<Decision, Refusal>> {
         self.outcomes.push(std::mem::take(&mut self.passed));
         let decision = |(question, shape): (usize, &Shape)| match *shape {
             _ if self.unfinished.contains(&question) => Err(Refusal::TooIntricate),
@@ -187,19 +200,38 @@ impl<'a> Auditor<'a> {
             Shape::Table { groups, first, figures } => Ok(self.figures(question, groups, first..first + figures)),
             Shape::Regression { .. } => self.trips(question),
         };
-        self.audit.shapes.iter().enumerate().map(decision).collect()
+        self.audit.shapes.iter().enumerate().skip(self.audit.earlier.len()).map(decision).collect()
+    }
+
+    /// What it leaves to a revision, once it has given its decisions.
+    pub(crate) fn into_past(self) -> Past {
+        let passed = (0..self.audit.shapes.len()).map(|question| self.outcome(question)).collect();
+        Past { audit: self.audit.clone(), passed }
+    }
+
+    /// A table's figure that fails in an amount's pass may still be shown as zero. A regression leaves such a cell out.
+    fn outcome(&self, question: usize) -> Assumed {
+        let (mut claims, mut failed) = (self.outcomes[0][question].clone(), Vec::new());
+        for (amount, outcome) in self.outcomes[1..].iter().enumerate() {
+            let passed = HashSet::<_>::from_iter(outcome[question].iter().map(|(place, _)| *place));
+            let places = self.having(amount, question).into_iter().map(|(place, _)| place);
+            failed.extend(places.filter(|place| !passed.contains(place)).map(|place| (amount, place)));
+        }
+        if let Shape::Regression { .. } = self.audit.shapes[question] {
+            let failed = HashSet::<_>::from_iter(failed.drain(..).map(|(_, place)| place));
+            claims.retain(|(place, _)| !failed.contains(place));
+        }
+        Assumed { claims, failed }
     }
 
     fn figures(&self, question: usize, groups: usize, figures: Range<usize>) -> Decision {
         let mut verdicts = vec![vec![None; figures.len()]; groups];
-        self.outcomes[0][question].iter().for_each(|&([group, figure], _)| verdicts[group][figure] = Some(Vec::new()));
+        let Assumed { claims, failed } = self.outcome(question);
+        claims.iter().for_each(|&([group, figure], _)| verdicts[group][figure] = Some(Vec::new()));
         let uses = || self.audit.uses.iter().filter(|it| figures.contains(&it.figure));
-        for (amount, outcome) in self.outcomes[1..].iter().enumerate() {
-            let passed = HashSet::<_>::from_iter(outcome[question].iter().map(|(place, _)| *place));
-            for ([group, figure], _) in self.having(amount, question).into_iter().filter(|it| !passed.contains(&it.0)) {
-                let total = uses().position(|it| (it.figure, it.amount) == (figures.start + figure, amount));
-                verdicts[group][figure].iter_mut().for_each(|totals| totals.extend(total));
-            }
+        for (amount, [group, figure]) in failed {
+            let total = uses().position(|it| (it.figure, it.amount) == (figures.start + figure, amount));
+            verdicts[group][figure].iter_mut().for_each(|totals| totals.extend(total));
         }
         Decision::Figures(verdicts, uses().map(|it| it.total.clone()).collect())
     }
@@ -208,7 +240,10 @@ impl<'a> Auditor<'a> {
         let StudyAudit { grid, turns, .. } = self.audit;
         let asked = turns.iter().filter(|turn| turn.question == question).flat_map(|turn| atoms(&turn.claims)).count();
         let mut chosen = vec![false; grid.atoms().len()];
-        match atoms(&self.outcomes[0][question]).map(|atom| chosen[atom] = true).count() {
+        match atoms(&self.outcome(question).claims).map(|atom| chosen[atom] = true).count() {
+            0 if self.showable.contains(&question) && !self.audit.earlier.is_empty() => Err(Refusal::Study(
+                "too few new drivers set it apart from the study's earlier questions; give it the WHERE of one of those, and fewer keys",
+            )),
             0 if self.showable.contains(&question) => Err(Refusal::Study(
                 "too few new drivers set it apart from the study's earlier questions; put it before them, or give all the \
                  questions one WHERE, which also leaves out the zeros of each log()",
@@ -223,11 +258,11 @@ impl<'a> Auditor<'a> {
 }
 
 impl Half {
-    /// The claims that have a fat atom in each of their cells.
-    fn showable(&self) -> Claims {
+    /// The claims that have a fat atom in each of their cells, or that had one when an earlier file was `published`.
+    fn showable(&self, published: HashSet<&Claim>) -> Claims {
         let fat = self.merged.covered();
         let is_showable = |claim| self.merged.cells(claim).iter().all(|cell| cell.iter().any(|&atom| fat[atom]));
-        self.claims.iter().filter(|(_, claim)| is_showable(claim)).cloned().collect()
+        self.claims.iter().filter(|(_, claim)| is_showable(claim) || published.contains(claim)).cloned().collect()
     }
 }
 

@@ -1,0 +1,59 @@
+# Revising a study
+
+## The problem
+
+A referee asks for a placebo, a control or another breakdown. A study had used up its uploads, so the same file with one question more, a week later, showed 0 of 84 cells.
+
+## The options
+
+The first three were put to the model of histories that [samples](samples.md) came from.
+
+| Option | What came of it |
+| --- | --- |
+| A second study of the same uploads, audited apart, which holds out more | Two can differ by a driver who is alone in a cell. It leaked |
+| Audit all the files afresh, as one | Later keys make finer atoms. A figure that was published can then fail, and drops out of the elimination. It leaked |
+| **Assume what has passed, and give turns only to what is new** | None of 80,000 histories leaked. In 204 of them an earlier figure would no longer have passed |
+
+## How a member knows what has passed
+
+| Way | Why, or why not |
+| --- | --- |
+| The state keeps each study's claims | They are sets of atoms, of a grid that the log cannot plan. Up to 12,288 atoms for each of thousands of claims |
+| The state keeps the questions and the tests that were opened | Up to 16 kB, and 3 kB a pass, for every study for ever |
+| The home reads them from the public history | Every member of every partition plans the job, and would wait for the keepers of an old volume |
+| **The request carries them, and the state keeps their digest** | 153 bytes a study. Planning plays the earlier audits again, on the published tests |
+
+Playing them again gives the same only with the same code, so a switch of rules ends revisions. It is done outside the planner's budget, since the first audit had its own budgets and no other.
+
+A revision names its study's version, as a standard question may name one. So erasures, losses, cities and summaries treat it with no new rule.
+
+## Closing a study
+
+The design had the log keep what a *cancelled* revision had passed. That needs the tests out of an engine's progress, which a decree can drop after they were opened.
+Instead admission takes the study out of the state, and only a published answer puts it back. A decree ends all revisions for the same reason, even of a study that is answered after it: the dropped blocks may have had that answer, and a revision.
+
+## What the model did not have
+
+It had only sums of two amounts. These came from reading the audit with a revision in mind, and each has a test.
+
+- **The distance.** A study whose regression reads the distance counts only drivers who have one. If the first file had none, its cells passed on drivers who may all lack it. A later regression on those cells lies in their span, and would pass on one measured trip.
+  Refusing that would refuse the commonest control. So there the distance is a key, as the tip is.
+- **Regressions and amounts.** In one file a regression goes first in each amount's pass, untested, and tables give way. A table that is published cannot, so a revision's regression takes a turn in each pass.
+- **A cell that a regression left out** is known by atoms of the old grid. Each new atom is looked up in that by its keys, and the revision is refused if one lies across two.
+- **Medians.** Counts of the trips up to a published median on one platform, and below it on the others, add up to its rank just if its trip is on the first. Each count has drivers enough.
+  So no new condition may cut a ranked column. Conditions that the study had are allowed, and so is "above zero", or no logarithm could follow a median.
+
+## Having a figure again
+
+Beside a new key nobody may count any more, so the first file's own table would have been withheld from its revision. A question in the same words now takes the course that it took, and has no part in the audit.
+One in other words is audited, and a cell that is the very cell that passed needs no test.
+
+## How it was attacked
+
+The search of histories on shares asks each study's questions one at a time, as revisions. None of 50 leaks, and one does when each file is audited alone.
+`checks/prying/revisions.py` has four attacks on real nodes. Each reads its secret where a further file is a study of its own, and none under the default rules.
+
+## What remains
+
+Line 5 is about sums. A revision can be aimed at what [remains](../docs/design/privacy.md#what-remains) of any study, such as a cell that is known to have nine drivers.
+Any erasure in the pool's past ends a study's revisions, even a sample's that read none of those trips. If 1% of drivers withdraw in a year, that is months for a pool of 300 and under a day for one of 60,000. A large pool takes a new sample.
