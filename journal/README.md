@@ -91,6 +91,7 @@ One file for each decision: the problem, the options that were tried, their numb
 - [One scheduler, and one budget for memory](scheduler.md)
 - [One sender for all links](one-sender.md)
 - [Repairs that give way](repairs-that-give-way.md)
+- [Windows that heed only a standing queue](standing-queues.md)
 - [Overlapping cells, and the audit](overlapping-cells.md)
 - [Packs, and retiring the shares that they replace](packs.md)
 - [Products through kings](kings.md)

@@ -4,10 +4,14 @@
 //! behind their bulk, or is lost with it. So a window follows the one-way delay that the receiver reports, as in LEDBAT (RFC 6817),
 //! and shrinks in proportion to the excess, as in Swift (Kumar and others, 2020). A class that bears less delay gives way to one that
 //! bears more. A peer can slow its own link by it, and no other. See journal/repairs-that-give-way.md.
+//!
+//! Only a *standing* queue counts, as in CoDel (RFC 8289): the least delay of over a window's chunks. A busy core or Wi-Fi delays
+//! some chunks of every window, and sending less would not change that. See journal/standing-queues.md.
 
 #[cfg(test)]
 mod tests;
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use ledgerline_committee::{Class, USUAL_RATE, Yielding};
@@ -20,8 +24,6 @@ const CHUNKS: usize = 3;
 const LEAST: f64 = (CHUNKS * SHORTEST_CHUNK) as f64;
 /// The bytes that a full window gains in every round trip, for each unit of its class's weight. That evens out those that share a line.
 const STEP: f64 = 250.0;
-/// In a round trip, a window grows by what would fill the queue to its target so many times, and at most doubles.
-const GAIN: f64 = 2.0;
 /// The round trip that is assumed until one is known.
 const USUAL_ROUND_TRIP: Duration = Duration::from_millis(60);
 /// The assured rate holds for round trips of up to this, with their queues.
@@ -35,8 +37,8 @@ pub(crate) struct Window {
     /// The bytes a second that it sends whatever the delay. That may be of Wi-Fi, a busy receiver or a household's downloads.
     assured: f64,
     size: f64,
-    /// The longest queue of late, in seconds. The first chunk of a burst may well meet none.
-    peak: f64,
+    /// The bytes of the latest chunks, and the seconds that each was queued for.
+    latest: VecDeque<(usize, f64)>,
     on_its_way: usize,
 }
 
@@ -52,8 +54,10 @@ impl Window {
         };
         let assured = share * USUAL_RATE as f64 / fellows.max(1) as f64;
         let step = STEP * f64::from(class.weight());
-        let size = LEAST.max(assured * USUAL_ROUND_TRIP.as_secs_f64());
-        Some(Self { target: Duration::from_millis(target_ms), step, assured, size, peak: 0.0, on_its_way: 0 })
+        // A job's step has its bulk on two links in three at most, and may be over before a window could grow.
+        let at_first = if class == Class::Job { 1.5 * USUAL_RATE as f64 / fellows.max(1) as f64 } else { assured };
+        let (size, target) = (LEAST.max(at_first * USUAL_ROUND_TRIP.as_secs_f64()), Duration::from_millis(target_ms));
+        Some(Self { target, step, assured, size, latest: VecDeque::new(), on_its_way: 0 })
     }
 
     /// The longest chunk that may leave.
@@ -74,16 +78,26 @@ impl Window {
         // A chunk's own time on two lines is no queue.
         let crossing = 2.0 * bytes.min(chunk_at(USUAL_RATE as f64)) as f64 / USUAL_RATE as f64;
         let queue = (ack.delay.min(round_trip).as_secs_f64() - crossing).max(0.0);
-        let excess = queue - self.target.as_secs_f64();
+        let excess = (self.standing(bytes, queue) - self.target.as_secs_f64()) / round_trip.as_secs_f64();
         // Each chunk makes its part of a round trip's change.
-        self.peak = queue.max(self.peak * (1.0 - 0.5 * bytes as f64 / self.size));
         let mut change = if was_full { self.step / self.size } else { 0.0 };
         if excess > 0.0 {
-            change -= (excess / round_trip.as_secs_f64()).min(0.5);
+            change -= excess.min(0.5);
         } else if was_full {
-            change += (GAIN * (self.target.as_secs_f64() - self.peak).max(0.0) / round_trip.as_secs_f64()).min(1.0);
+            change += (-excess).min(1.0);
         }
         let least = LEAST.max(self.assured * round_trip.min(LONGEST_ROUND_TRIP).as_secs_f64());
         self.size = least.max(self.size + change * bytes as f64);
+    }
+
+    /// The queue that has outlasted a window. A pause at either end delays only what is on its way, however long it is.
+    fn standing(&mut self, bytes: usize, queue: f64) -> f64 {
+        self.latest.push_front((bytes, queue));
+        let mut newer = 0;
+        self.latest.retain(|(bytes, _)| {
+            newer += bytes;
+            newer - bytes <= self.size as usize
+        });
+        self.latest.iter().map(|&(_, queue)| queue).fold(queue, f64::min)
     }
 }

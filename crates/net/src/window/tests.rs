@@ -24,6 +24,16 @@ impl Outcome {
 
 /// Counts 20 s, after 5 to settle. `word` is the delay that a sender is told of.
 fn meet(classes: &[Class], line: f64, round_trip: Duration, word: impl Fn(usize, Duration) -> Duration) -> Outcome {
+    meet_pausing(classes, (line, round_trip), word, |arrives| arrives)
+}
+
+/// The same, given when the receiver reads what arrives at some time.
+fn meet_pausing(
+    classes: &[Class],
+    (line, round_trip): (f64, Duration),
+    word: impl Fn(usize, Duration) -> Duration,
+    read: impl Fn(Duration) -> Duration,
+) -> Outcome {
     let mut windows = Vec::from_iter(classes.iter().map(|&class| Window::of(class, 21).unwrap()));
     let (mut acks, mut free) = (VecDeque::<(Duration, usize, Ack)>::new(), Duration::ZERO);
     let (mut shares, mut waits) = (vec![0.0; classes.len()], Vec::new());
@@ -48,8 +58,8 @@ fn meet(classes: &[Class], line: f64, round_trip: Duration, word: impl Fn(usize,
                     waits.push(free.saturating_sub(now));
                 }
                 free = free.max(now) + Duration::from_secs_f64(bytes as f64 / line);
-                let ack = Ack { bytes: bytes as u64, stamp: now, delay: word(sender, free - now) };
-                acks.push_back((free + round_trip, sender, ack));
+                let ack = Ack { bytes: bytes as u64, stamp: now, delay: word(sender, read(free) - now) };
+                acks.push_back((read(free) + round_trip, sender, ack));
             }
         }
     }
@@ -88,6 +98,18 @@ fn a_class_gives_way_to_a_more_urgent_one_but_keeps_its_assured_rate() {
 fn delay_that_others_have_caused_leaves_a_repair_a_third_of_the_line() {
     let outcome = meet(&[Class::Repair; 21], HOME, 360 * MS, |_, delay| delay + 300 * MS);
     assert!(outcome.used() > 0.3, "{}", outcome.used());
+}
+
+#[test]
+fn a_receiver_that_pauses_for_a_third_of_the_time_is_not_taken_for_a_full_line() {
+    for (pause_ms, period_ms) in [(15, 47), (40, 110), (100, 410)] {
+        let read =
+            |arrives: Duration| arrives.max((arrives.as_millis() as u32 / period_ms * period_ms + pause_ms) * MS);
+        for (class, least) in [(Class::Job, 0.8), (Class::Repair, 0.45), (Class::Background, 0.4)] {
+            let used = meet_pausing(&[class; 21], (HOME, 60 * MS), honest, read).used();
+            assert!(used > least, "{class:?} beside pauses of {pause_ms} ms: {used}");
+        }
+    }
 }
 
 #[test]
