@@ -174,6 +174,8 @@ impl Stock {
         let mut running = stand_by(tasks, seat, Digest::of("bay of masks", &(spell.name, bay)), MASKS_A_BAY);
         let its_turn = async {
             sleep(QUIET).await;
+            // Every quantile draws on the shelves, and few jobs on the bays.
+            join_all(self.shelves.iter().map(|shelf| shelf.stocked())).await;
             self.disk_mask_pool.full(0..(bay + 1).saturating_sub(BAYS_AT_ONCE)).await;
         };
         let mut its_turn = pin!(its_turn.fuse());
