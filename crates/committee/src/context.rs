@@ -49,7 +49,8 @@ pub struct Context {
     /// Whether the crew has signed everything in the transcript that its speakers could have told two ways.
     endorsed: bool,
     challenges: u64,
-    is_hurried: bool,
+    /// How many times as many bytes it spends to save a step as it would on busy links.
+    haste: usize,
     pub(crate) has_keyless_sender: bool,
     pub(crate) coins: Prg,
     pub(crate) stock: Stock,
@@ -66,7 +67,7 @@ impl Context {
             step: 0,
             endorsed: false,
             challenges: 0,
-            is_hurried: false,
+            haste: 1,
             has_keyless_sender: false,
             coins,
             stock: Stock::default(),
@@ -106,14 +107,15 @@ impl Context {
         self.oracle(&("program", self.transcript, self.challenges))
     }
 
-    /// Says that no other attempt fills the links while this one waits, so that it should spend bytes to save steps.
-    pub fn hurry(&mut self) {
-        self.is_hurried = true;
+    /// Says that only so many attempts share the links, this one included. If they are few, it spends bytes to save steps.
+    /// Every member must say the same.
+    pub fn hurry(&mut self, attempts: usize) {
+        self.haste = HOP / attempts.clamp(1, HOP);
     }
 
     /// Whether `len` elements should go by a way with more steps, which saves bytes from `least` on.
     pub(crate) fn is_worth_steps(&self, len: usize, least: usize) -> bool {
-        len >= least * if self.is_hurried { HOP } else { 1 }
+        len >= least * self.haste
     }
 
     /// Opens a vector to the committee. Every product so far is proved first.

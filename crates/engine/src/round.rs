@@ -385,7 +385,7 @@ impl Round {
         kept: &Shares,
         stock: Option<Stock>,
     ) -> Result<Conclusion, Halt> {
-        cx.hurry();
+        cx.hurry(1);
         let masks = &mut Masks::from_stock(cx, stock);
         if total.len() != self.sums() || kept.len() != self.kept() {
             return Err(Halt::Abstained);

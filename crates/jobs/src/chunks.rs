@@ -55,6 +55,8 @@ pub(super) struct SumChunk {
     pub(crate) memory_afresh: usize,
     /// By its job's position in the log, and then by its index.
     pub(crate) rank: u64,
+    /// How many of the round's chunks keep the links busy.
+    pub(crate) side_by_side: usize,
 }
 
 impl SumChunk {
@@ -250,6 +252,7 @@ impl Program for SumChunk {
         let (batches, ids) = self.held().ok_or(Halt::Abstained)?;
         let mut inputs = cx.inputs().to_vec();
         cx.allow_masks();
+        cx.hurry(self.side_by_side);
         cx.bring(self.masks.take(&mut inputs).ok_or(Halt::Abstained)?);
         let derived = self.derived().chosen(&mut inputs).ok_or(Halt::Abstained)?;
         let resumes = inputs.iter().any(|input| input.slot == self.needed());

@@ -12,7 +12,7 @@ use futures::{FutureExt, StreamExt};
 use ledgerline_engine::CHUNKS_OF_A_JOB;
 use ledgerline_ledger::Snapshot;
 use ledgerline_messages::rounds::Order;
-use ledgerline_seat::cuts::Cut;
+use ledgerline_seat::cuts::{Cut, Term};
 use ledgerline_sharing::{Digest, Shares};
 use ledgerline_tasks::Pace;
 use ledgerline_tasks::spill::Stowed;
@@ -70,6 +70,9 @@ impl Summing {
         let mut masks = masks.into_iter();
         // A position's high bits are its era.
         let first_rank = u64::from(post.work.asked.0 as u32) * RANKS_OF_A_JOB;
+        // Stored figures take a few steps, beside a division's hundred.
+        let is_brief = |cut: &Cut| matches!(cut.term, Term::LookedUp(_) | Term::Figures { .. });
+        let side_by_side = rows.cuts.iter().filter(|cut| !is_brief(cut)).count();
         let needs = Needs::new(&rows.seat, &leg.round);
         let chunk = |(index, (cut, before)): (usize, (Arc<Cut>, _))| {
             let pieces = Pieces { sums: sums.clone(), range: cut.portion.pieces(index) };
@@ -95,6 +98,7 @@ impl Summing {
                 memory,
                 memory_afresh,
                 rank: first_rank + index as u64,
+                side_by_side,
             }
         };
         let before = post.results_before(rows, leg.number);
@@ -132,7 +136,8 @@ impl Summing {
             self.post.stopwatch.end(round, Phase::Sum);
             let (partition, took, gaps) = (self.post.partition.0, began.elapsed(), self.sums.gaps().len());
             let slices: usize = self.chunks.iter().map(|chunk| chunk.slices.offers().count()).sum();
-            tracing::info!(?job, round, partition, ?took, gaps, slices, "summed a round");
+            let fell_back = self.post.crews.fallback.is_taken();
+            tracing::info!(?job, round, partition, ?took, gaps, slices, fell_back, "summed a round");
             tokio::join!(self.send(&tree, &children), self.mend(), self.repeat(&again, &children))
         };
         tokio::join!(
