@@ -172,7 +172,8 @@ fn estimate(
         summarised: summarised(state),
     };
     let unpacking = job.estimate_unpacking(pool, packed_rows(state, extent));
-    let estimate = job.estimate(pool) + unpacking;
+    let near = state.guess(question, extent.rows).and_then(|guess| job.near(borsh::from_slice(&guess).ok()?));
+    let estimate = near.as_ref().unwrap_or(&job).estimate(pool) + unpacking;
     Ok((job, pool, estimate, unpacking))
 }
 

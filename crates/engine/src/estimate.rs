@@ -280,6 +280,10 @@ impl Job {
         estimate
     }
 
+    fn has_guess(&self) -> bool {
+        self.query.as_ref().is_some_and(|query| query.guess.is_some())
+    }
+
     fn estimate_over(&self, pool: Pool, has_derived: bool) -> Estimate {
         let limit = self.limit();
         let [most_rows, most_runs] = match limit.sparse_rows {
@@ -290,7 +294,9 @@ impl Job {
         let logging = LOG_DELAY + LOG_HOPS * pool.link.hop;
         let mut estimate = Estimate { seconds: logging + CLIENT_HOPS * pool.link.hop, ..Estimate::default() };
         let mut stock = pool.stock as f64 * partitions;
-        for round in self.plausible_rounds() {
+        // A guess seldom misses.
+        let rounds = if self.has_guess() { 1 } else { usize::MAX };
+        for round in self.plausible_rounds().take(rounds) {
             let scanned = if pool.summarised > 0.0 && round.lookup().is_some() { 1.0 - pool.summarised } else { 1.0 };
             let figures = Some(&round).filter(|_| pool.figured > 0.0).and_then(Round::figures);
             let scanned = if figures.is_some() { 1.0 - pool.figured } else { scanned };

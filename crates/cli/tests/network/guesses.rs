@@ -4,6 +4,8 @@ use serde_json::{Value, json};
 
 use crate::harness::{Cooperative, eventually};
 
+const SQL: &str = "SELECT city, median(hourly_pay) FROM trips GROUP BY city ORDER BY city";
+
 /// Loads a trip of an hour for each of some pays, shared among twelve new drivers.
 fn load(network: &Cooperative, city: &str, pays: std::ops::Range<u32>) {
     let file = network.dir().join(format!("{city}-{}.csv", pays.start));
@@ -20,8 +22,7 @@ fn load(network: &Cooperative, city: &str, pays: std::ops::Range<u32>) {
 
 /// The medians, and whether any member has been through a second round for them.
 fn ask(network: &Cooperative) -> (Value, bool) {
-    let sql = "SELECT city, median(hourly_pay) FROM trips GROUP BY city ORDER BY city";
-    let mut done = network.run(&["query", sql, "--timeout", "180s"]).ok().pop().unwrap();
+    let mut done = network.run(&["query", SQL, "--timeout", "180s"]).ok().pop().unwrap();
     let second = format!(r#""job":"{}","round":1,"#, &done["job"].as_str().unwrap()[..12]);
     let descended = (0..4).any(|node| std::fs::read_to_string(network.log(node)).unwrap().contains(&second));
     (done["rows"].take(), descended)
@@ -36,8 +37,11 @@ fn a_median_takes_one_round_while_it_stays_near_the_last_and_is_found_when_it_ha
     load(&network, "lima", 1000..5801);
     load(&network, "oslo", 2000..2013);
     eventually("there is a summary", || network.status()["partitions"][0]["summarised"] != 0);
+    let explained = || network.run(&["query", SQL, "--explain"]).ok().pop().unwrap()["stock"]["masks"].take();
+    let unguessed = explained();
     assert_eq!(ask(&network), (json!([["lima", 3400], ["oslo", 2006]]), true));
     eventually("the last answer has served", || ask(&network) == (json!([["lima", 3400], ["oslo", 2006]]), false));
+    assert_ne!(explained(), unguessed, "--explain goes by the guess too");
 
     load(&network, "lima", 9000..9020);
     assert_eq!(ask(&network), (json!([["lima", 3410], ["oslo", 2006]]), false));

@@ -5,6 +5,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use ledgerline_query::Question;
 use ledgerline_sharing::Digest;
 
 use super::State;
@@ -34,13 +35,22 @@ struct Guess {
 }
 
 fn name(job: &Job) -> Digest {
-    Digest::of("guessed question", &job.request.question)
+    name_of(&job.request.question)
+}
+
+fn name_of(question: &Question) -> Digest {
+    Digest::of("guessed question", question)
 }
 
 impl State {
     /// The outputs of the last job with the same question as one that runs, if its answer is likely to be near them.
     pub fn guess_for(&self, job: &Job) -> Option<Arc<Vec<u8>>> {
-        let (rows, question) = (job.stage.version()?.extent.rows, name(job));
+        self.guess(&job.request.question, job.stage.version()?.extent.rows)
+    }
+
+    /// The same for a question that is asked of so many rows.
+    pub fn guess(&self, question: &Question, rows: u64) -> Option<Arc<Vec<u8>>> {
+        let question = name_of(question);
         let guess = self.fourth.guesses.0.iter().find(|guess| guess.question == question)?;
         (rows.abs_diff(guess.rows) <= guess.leeway).then(|| guess.outputs.clone())
     }
