@@ -10,12 +10,15 @@ use std::collections::VecDeque;
 use std::sync::Mutex;
 use std::time::{Duration, Instant, SystemTime};
 
-use ledgerline_ledger::{Snapshot, Tip};
+use ledgerline_ledger::{SIGNATURE_LIFE_MS, Snapshot, Tip};
 
 use crate::lock;
 
 /// A council that is not resting makes a block a second, so a tip that is older than this is behind, or the council is in trouble.
-const FRESH: Duration = Duration::from_secs(3);
+pub(crate) const FRESH: Duration = Duration::from_secs(3);
+/// An overloaded node works on a state that is up to so old. What it signs then still has time to reach the log.
+pub const RECENT: Duration = Duration::from_secs(30);
+const _: () = assert!(3 * RECENT.as_secs() * 1000 < 2 * SIGNATURE_LIFE_MS);
 /// The youngest blocks of two such spells in a row are compared.
 const SPELL_MS: u64 = 5_000;
 /// Ages that differ by less are the same.
@@ -56,6 +59,11 @@ pub fn is_fresh(tip: Tip) -> bool {
 /// Whether the block after a state's is not overdue. That is later if the log is idle, since the council then rests.
 pub fn is_current(snapshot: &Snapshot) -> bool {
     age(snapshot.tip) < FRESH + snapshot.rest()
+}
+
+/// Whether a state is young enough to work on, though later blocks may be on their way.
+pub fn is_recent(snapshot: &Snapshot) -> bool {
+    age(snapshot.tip) < RECENT
 }
 
 /// Whether a block was fresh at a time, or has been made since.

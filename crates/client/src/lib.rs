@@ -30,7 +30,7 @@ pub use analyst::{
 pub use backoff::Backoff;
 pub use catalogues::Catalogues;
 pub use client::{Client, recall};
-pub use clock::{age, is_current, is_fresh, now_ms, was_fresh};
+pub use clock::{RECENT, age, is_current, is_fresh, is_recent, now_ms, was_fresh};
 pub use follower::{Follower, Gatherer, Owners};
 pub use replica::{Applied, BadUpdate, Replica, Step, Verified};
 pub use survey::{Survey, gather_pledges, has_stopped, survey};

@@ -1,6 +1,7 @@
 //! A verified copy of the log's state, and the ways to watch it.
 
 use std::sync::{Arc, Mutex};
+use std::time::Instant;
 
 use ledgerline_council::{Block, Certificate, CertifiedBlock, Forged, GroupKey, Header, Opening, Stage, leader};
 use ledgerline_ledger::{
@@ -114,6 +115,8 @@ pub struct Replica {
     steps: broadcast::Sender<Arc<Step>>,
     /// The last that was asked for.
     format: Mutex<Option<Arc<Format>>>,
+    /// When the state last moved.
+    moved: Mutex<Instant>,
 }
 
 impl Replica {
@@ -124,6 +127,7 @@ impl Replica {
             network,
             steps: broadcast::Sender::new(BACKLOG),
             format: Mutex::default(),
+            moved: Mutex::new(Instant::now()),
         }
     }
 
@@ -146,6 +150,12 @@ impl Replica {
     /// The state now.
     pub fn current(&self) -> Arc<Snapshot> {
         self.current.borrow().clone()
+    }
+
+    /// Whether blocks keep coming, if late. That is how an overloaded network looks, and other upstreams would be no quicker.
+    pub fn is_in_step(&self) -> bool {
+        let current = self.current();
+        clock::is_current(&current) || (clock::is_recent(&current) && lock(&self.moved).elapsed() < clock::FRESH)
     }
 
     /// The council's lasting key.
@@ -321,6 +331,7 @@ impl Replica {
     pub fn publish(&self, step: Step) {
         let reached = step.reached.clone();
         clock::note(reached.tip);
+        *lock(&self.moved) = Instant::now();
         _ = self.steps.send(Arc::new(step));
         self.current.send_replace(reached);
     }

@@ -167,6 +167,8 @@ features! {
     4 => {
         /// The state has the section of rules 4.
         FourthSection,
+        /// A committee's signatures count for long enough to reach the log of an overloaded network.
+        LongerSignatures,
         /// `saved_at` allows for clocks that were wrong at the switch from rules 1 or 2, or at the founding.
         WrongOutset,
         /// Without editions, only an exclusion that leaves out some trip hides others.

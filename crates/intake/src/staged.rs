@@ -10,7 +10,7 @@ use tokio::time::Instant;
 /// How many rival batches of one number a member keeps track of.
 pub(super) const RIVALS: usize = 16;
 /// A signature of this age is made again, so that it has time left to reach the log.
-const RENEWAL_MS: u64 = DatedSignature::LIFE_MS / 3;
+const RENEWAL_MS: u64 = DatedSignature::LIFE_MS / 5;
 
 /// By the batch's digest.
 pub(super) type Signatures = Inbox<Digest, DatedSignature, RIVALS>;

@@ -164,8 +164,15 @@ pub struct Resharing {
 impl Resharing {
     /// The most loads in one.
     pub const MAX_LOADS: usize = 64;
-    /// How long the signatures count. Kept for later, they could drop a holder that is back, once a signer's disk was gone.
-    pub const LIFE_MS: u64 = 15_000;
+    /// How long the signatures count.
+    pub const LIFE_MS: u64 = crate::SIGNATURE_LIFE_MS;
+    /// The same if they pass over a member that is not absent. Kept for later, they could drop it once it was back, and a signer's disk gone.
+    pub const PASSING_OVER_MS: u64 = 15_000;
+
+    /// The first of these under any rules.
+    pub(crate) fn life_ms(rules: crate::Rules) -> u64 {
+        crate::signed::life_ms(rules, Self::PASSING_OVER_MS)
+    }
 
     /// All of its batches, unless it is malformed.
     pub fn batches(&self) -> Option<Ranges> {
@@ -215,4 +222,6 @@ impl Load {
 impl Statement for Resharing {
     const DOMAIN: &'static str = "resharing";
     const IS_OF_AN_ERA: bool = true;
+    /// Earlier rules forget sooner which loads they have taken.
+    const IS_OF_RULES_SINCE: Option<crate::Feature> = Some(crate::Feature::LongerSignatures);
 }

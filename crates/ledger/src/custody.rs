@@ -9,7 +9,7 @@ use ledgerline_sharing::Digest;
 
 use crate::{
     Accumulator, Derived, DerivedHoldings, Forebear, Holding, Origin, PartitionId, Position, Ranges, Rejection,
-    Resharing, Retired, Seats, Statement,
+    Resharing, Retired, Rules, Seats, Statement,
 };
 
 /// What the log knows of one seat's disk.
@@ -259,6 +259,7 @@ impl Custody {
     /// Returns the batches that it has done so for.
     pub(crate) fn reshare(
         &mut self,
+        rules: Rules,
         at: Position,
         now_ms: u64,
         resharing: &Resharing,
@@ -271,7 +272,7 @@ impl Custody {
         if sponsor.is_some_and(|sponsor| by.iter().all(|seat| seat != sponsor)) {
             return Err(Rejection::Malformed);
         }
-        self.check_fresh(now_ms, resharing)?;
+        self.check_fresh(rules, now_ms, resharing)?;
         if sponsor.is_some_and(lacks_more) {
             return Err(Rejection::Outdated);
         } else if by.without(self.holders_of_all(&batches)).is_empty() {
@@ -281,19 +282,19 @@ impl Custody {
         }
         self.reshared = at;
         self.holders_of_any(&batches).without(by).iter().for_each(|seat| self.shelves[seat].bereft_ms = now_ms);
-        self.remember(now_ms, resharing);
+        self.remember(rules, now_ms, resharing);
         self.set_holders(&self.retired.stood_for(&batches), by);
         Ok(batches)
     }
 
     /// Checks that a re-sharing's signatures still count, and have not been used.
-    pub(crate) fn check_fresh(&self, now_ms: u64, resharing: &Resharing) -> Result<(), Rejection> {
+    pub(crate) fn check_fresh(&self, rules: Rules, now_ms: u64, resharing: &Resharing) -> Result<(), Rejection> {
         let has_load = |taken: Digest| resharing.loads.iter().any(|load| load.transcripts == taken);
         if resharing.made_ms > now_ms {
             Err(Rejection::Premature)
-        } else if !is_live(resharing.made_ms, now_ms) {
+        } else if !is_live(rules, resharing.made_ms, now_ms) {
             Err(Rejection::Outdated)
-        } else if self.recent.iter().any(|&(taken, ms)| is_live(ms, now_ms) && has_load(taken)) {
+        } else if self.recent.iter().any(|&(taken, ms)| is_live(rules, ms, now_ms) && has_load(taken)) {
             Err(Rejection::Repeated)
         } else {
             Ok(())
@@ -301,8 +302,8 @@ impl Custody {
     }
 
     /// Notes that they have now.
-    pub(crate) fn remember(&mut self, now_ms: u64, resharing: &Resharing) {
-        self.recent.retain(|&(_, ms)| is_live(ms, now_ms));
+    pub(crate) fn remember(&mut self, rules: Rules, now_ms: u64, resharing: &Resharing) {
+        self.recent.retain(|&(_, ms)| is_live(rules, ms, now_ms));
         self.recent.extend(resharing.loads.iter().map(|load| (load.transcripts, now_ms)));
     }
 
@@ -328,6 +329,6 @@ impl Custody {
     }
 }
 
-fn is_live(since_ms: u64, now_ms: u64) -> bool {
-    now_ms <= since_ms.saturating_add(Resharing::LIFE_MS)
+fn is_live(rules: Rules, since_ms: u64, now_ms: u64) -> bool {
+    now_ms <= since_ms.saturating_add(Resharing::life_ms(rules))
 }

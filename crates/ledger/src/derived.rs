@@ -187,6 +187,7 @@ impl Derivation {
 impl Statement for Derivation {
     const DOMAIN: &'static str = "derivation";
     const IS_OF_AN_ERA: bool = true;
+    const IS_OF_RULES_SINCE: Option<Feature> = Resharing::IS_OF_RULES_SINCE;
 }
 
 /// A member's word that its disk has lost some derived batches.
@@ -247,23 +248,30 @@ impl Custody {
     /// A holder that does not sign is passed over without more ado, and is topped up again.
     pub(crate) fn hold_derived(
         &mut self,
+        rules: Rules,
         at: Position,
         now: Moment,
         resharing: &Resharing,
         by: Seats,
     ) -> Result<(), Rejection> {
-        self.check_fresh(now.time_ms, resharing)?;
-        self.remember(now.time_ms, resharing);
+        self.check_fresh(rules, now.time_ms, resharing)?;
+        self.remember(rules, now.time_ms, resharing);
         self.derived.reshared = at;
         self.derived.holders.extend(resharing.loads.iter().flat_map(|load| load.batches.iter()).map(|it| (it, by)));
         Ok(())
     }
 
-    pub(crate) fn disclaim(&mut self, now: Moment, member: &PublicKey, said: &Disclaimer) -> Result<(), Rejection> {
+    pub(crate) fn disclaim(
+        &mut self,
+        rules: Rules,
+        now: Moment,
+        member: &PublicKey,
+        said: &Disclaimer,
+    ) -> Result<(), Rejection> {
         let seat = self.committee.seat_of(member).ok_or(Rejection::NotAMember)?;
         if !said.batches.is_tidy_below(u64::MAX) {
             return Err(Rejection::Malformed);
-        } else if now.time_ms.abs_diff(said.made_ms) > Resharing::LIFE_MS {
+        } else if now.time_ms.abs_diff(said.made_ms) > Resharing::life_ms(rules) {
             return Err(Rejection::Outdated);
         }
         let listed = self.derived.holders.iter_mut().filter(|it| it.1.contains(seat) && said.batches.contains(*it.0));
@@ -341,9 +349,9 @@ impl Partition {
         if self.retired.sources(batch.number()).is_some() {
             // Its last holders are too few to be of use.
             let resharing = Resharing { passed_over: (0..committee.n()).collect(), ..resharing };
-            self.custody_mut(*tenure)?.reshare(at, now.time_ms, &resharing, signers)?;
+            self.custody_mut(*tenure)?.reshare(network.rules, at, now.time_ms, &resharing, signers)?;
         } else {
-            self.sitting.hold_derived(at, now, &resharing, signers)?;
+            self.sitting.hold_derived(network.rules, at, now, &resharing, signers)?;
         }
         self.row_groups.groups.extend(is_new.then(|| sources.clone()));
         Ok(signers)
@@ -378,7 +386,7 @@ impl Partition {
         {
             return Err(Rejection::HolderLeftOut);
         }
-        custody.hold_derived(at, now, resharing, signers)?;
+        custody.hold_derived(network.rules, at, now, resharing, signers)?;
         if advances {
             custody
                 .derived

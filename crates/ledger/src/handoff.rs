@@ -39,7 +39,12 @@ pub struct Handover {
 
 impl Handover {
     /// How long the signatures count. Kept for later, they could release the only copy once their signers were gone.
-    pub const LIFE_MS: u64 = 15_000;
+    pub const LIFE_MS: u64 = crate::SIGNATURE_LIFE_MS;
+
+    /// The same under any rules.
+    pub(crate) fn life_ms(network: &Network) -> u64 {
+        crate::signed::life_ms(network.rules, 15_000)
+    }
 }
 
 impl Statement for Handover {
@@ -235,7 +240,7 @@ impl Partition {
         let (custody, _) =
             self.demands(stride, roster).filter(|it| it.0.tenure == tenure).ok_or(Rejection::Outdated)?;
         let signers = attested.verify(network, &custody.committee, custody.committee.quorum())?;
-        if now.time_ms > made_ms.saturating_add(Handover::LIFE_MS) || lower.batches != self.uncounted() {
+        if now.time_ms > made_ms.saturating_add(Handover::life_ms(network)) || lower.batches != self.uncounted() {
             return Err(Rejection::Outdated);
         } else if !self.suffice(network, roster, stride, signers, now) {
             return Err(Rejection::NotReady);

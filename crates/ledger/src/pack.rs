@@ -171,7 +171,7 @@ impl Partition {
         }
         let signers = attested.verify(network, &self.committee, self.committee.quorum())?;
         let holders = self.holders_of(batch.number()).among(roster.serving(&self.committee));
-        if now.time_ms > made_ms.saturating_add(Handover::LIFE_MS) {
+        if now.time_ms > made_ms.saturating_add(Handover::life_ms(network)) {
             return Err(Rejection::Outdated);
         } else if holders.among(signers).count() < self.committee.quorum() {
             return Err(Rejection::NotReady);

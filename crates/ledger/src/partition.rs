@@ -261,7 +261,7 @@ impl Partition {
         let advances = self.would_advance(tenure, &batches);
         let custody = self.custody_mut(tenure)?;
         let signers = attested.verify(network, &custody.committee, custody.committee.quorum())?;
-        let taken = custody.reshare(at, now.time_ms, &attested.statement, signers)?;
+        let taken = custody.reshare(network.rules, at, now.time_ms, &attested.statement, signers)?;
         if stocks {
             self.succession.stocked_ms = now.time_ms;
         }

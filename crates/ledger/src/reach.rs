@@ -65,7 +65,7 @@ impl Reached {
         let digest = Dialled { node: node.id, address: node.contact.address, made_ms: self.made_ms }.digest(network);
         let is_genuine = |(signer, signature): (&PublicKey, _)| {
             let is_known = roster.node(signer).is_some() || network.is_founder(signer);
-            is_known && *signer != node.id && signer.signed(&digest, signature)
+            is_known && *signer != node.id && crate::verified::is_genuine(signer, &digest, signature)
         };
         let is_recent = now.time_ms.abs_diff(self.made_ms) <= Self::LIFE_MS;
         let counts = is_recent && self.signatures.len() == Self::SIGNERS && self.signatures.iter().all(is_genuine);

@@ -4,7 +4,17 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::{Committee, PublicKey, Signature, SigningKey};
 use ledgerline_sharing::Digest;
 
-use crate::{Network, Rejection, Seats};
+use crate::verified::is_genuine;
+use crate::{Feature, Network, Rejection, Rules, Seats};
+
+/// How long a member's word that it holds something counts, by the log's clock. Kept for longer, it could speak for a disk that is long gone.
+/// It is dated by its signer's state, which in an overloaded network may be half a minute old, and must reach the log in the rest of this time.
+pub const SIGNATURE_LIFE_MS: u64 = 55_000;
+
+/// The same under any rules, of which the earlier ones allowed `former_ms`.
+pub(crate) fn life_ms(rules: Rules, former_ms: u64) -> u64 {
+    if rules.has(Feature::LongerSignatures) { SIGNATURE_LIFE_MS } else { former_ms }
+}
 
 /// Something that can be signed.
 pub trait Statement: BorshSerialize {
@@ -18,9 +28,13 @@ pub trait Statement: BorshSerialize {
     /// Whether it means something else under other [rules](crate::Rules), so that a signature on it counts only under its own.
     const IS_OF_RULES: bool = false;
 
+    /// The feature from which on that is so, if it was not from the first.
+    const IS_OF_RULES_SINCE: Option<Feature> = None;
+
     /// What is signed: the statement, its kind and its network.
     fn digest(&self, network: &Network) -> Digest {
-        let id = if Self::IS_OF_RULES { network.id_with_rules() } else { network.id() };
+        let is_of_rules = Self::IS_OF_RULES || Self::IS_OF_RULES_SINCE.is_some_and(|it| network.rules.has(it));
+        let id = if is_of_rules { network.id_with_rules() } else { network.id() };
         match Self::IS_OF_AN_ERA {
             true => Digest::of(Self::DOMAIN, &(id, network.era, self)),
             false => Digest::of(Self::DOMAIN, &(id, self)),
@@ -47,7 +61,7 @@ impl<T: Statement> Signed<T> {
 
     /// Checks the signature. Whether the signer may say such a thing is the caller's question.
     pub fn verify(&self, network: &Network) -> Result<(), Rejection> {
-        let genuine = self.signer.signed(&self.statement.digest(network), &self.signature);
+        let genuine = is_genuine(&self.signer, &self.statement.digest(network), &self.signature);
         genuine.then_some(()).ok_or(Rejection::BadSignature)
     }
 }
@@ -65,7 +79,7 @@ impl<T: Statement> Attested<T> {
     /// Checks that at least `needed` distinct members signed, and returns their seats. One bad signature spoils all.
     pub fn verify(&self, network: &Network, committee: &Committee, needed: usize) -> Result<Seats, Rejection> {
         let digest = self.statement.digest(network);
-        signers(&self.signatures, committee, needed, |member, signature| member.signed(&digest, signature))
+        signers(&self.signatures, committee, needed, |member, signature| is_genuine(member, &digest, signature))
     }
 }
 
@@ -89,7 +103,7 @@ pub struct DatedSignature {
 
 impl DatedSignature {
     /// How long it counts. Kept for later, it could get a receipt for a batch that its signer has lost since.
-    pub const LIFE_MS: u64 = 30_000;
+    pub const LIFE_MS: u64 = SIGNATURE_LIFE_MS;
 
     /// Signs the statement that has this digest.
     pub fn new(key: &SigningKey, statement: &Digest, made_ms: u64) -> Self {
@@ -98,7 +112,7 @@ impl DatedSignature {
 
     /// Whether it is that signer's, on the statement that has this digest.
     pub fn is_genuine(&self, signer: &PublicKey, statement: &Digest) -> bool {
-        signer.signed(&Self::digest(statement, self.made_ms), &self.signature)
+        is_genuine(signer, &Self::digest(statement, self.made_ms), &self.signature)
     }
 
     /// Whether it still counts.
@@ -116,7 +130,8 @@ impl<T: Statement> Dated<T> {
     pub fn verify(&self, network: &Network, committee: &Committee, now_ms: u64) -> Result<Seats, Rejection> {
         let (digest, needed) = (self.statement.digest(network), committee.quorum());
         signers(&self.signatures, committee, needed, |member, it| it.is_genuine(member, &digest))?;
-        let live: Seats = self.signatures.iter().filter(|it| it.1.is_live(now_ms)).map(|it| it.0.into()).collect();
+        let is_live = |it: &DatedSignature| now_ms <= it.made_ms.saturating_add(life_ms(network.rules, 30_000));
+        let live: Seats = self.signatures.iter().filter(|it| is_live(&it.1)).map(|it| it.0.into()).collect();
         (live.count() >= needed).then_some(live).ok_or(Rejection::Outdated)
     }
 }
@@ -125,7 +140,7 @@ fn signers<S>(
     signatures: &[(u8, S)],
     committee: &Committee,
     needed: usize,
-    is_genuine: impl Fn(&PublicKey, &S) -> bool,
+    has_signed: impl Fn(&PublicKey, &S) -> bool,
 ) -> Result<Seats, Rejection> {
     if signatures.len() < needed {
         return Err(Rejection::TooFewSignatures { given: signatures.len(), needed });
@@ -134,7 +149,7 @@ fn signers<S>(
     for (seat, signature) in signatures {
         let seat = usize::from(*seat);
         let member = committee.members.get(seat).ok_or(Rejection::NotAMember)?;
-        if seats.contains(seat) || !is_genuine(&member.id, signature) {
+        if seats.contains(seat) || !has_signed(&member.id, signature) {
             return Err(Rejection::BadSignature);
         }
         seats = seats.with(seat);

@@ -9,7 +9,7 @@ use std::time::Duration;
 use ledgerline_archive::Archive;
 use ledgerline_client::files::{self, FileError};
 use ledgerline_client::reach::Reachability;
-use ledgerline_client::{Follower, Owners, Replica, is_current, was_fresh};
+use ledgerline_client::{Follower, Owners, Replica, is_recent, was_fresh};
 use ledgerline_committee::{Class, Committee, PublicKey};
 use ledgerline_ledger::{
     Accepted, CertifiedSnapshot, Entry, History, Item, Network, Record, Rejection, Rules, Snapshot, State,
@@ -142,10 +142,10 @@ impl Node {
         self.chamber.council()
     }
 
-    /// Waits for a state from the last few seconds. What a node finds on its disk may be old, so it signs nothing before.
+    /// Waits for a recent state, made since this process began. What a node finds on its disk may be old, so it signs nothing before.
     pub async fn caught_up(&self) -> Arc<Snapshot> {
         let looks_fresh = |current: &Snapshot| {
-            is_current(current) && was_fresh(current.tip, self.started) && self.tap.sees_fresh(&current.state)
+            is_recent(current) && was_fresh(current.tip, self.started) && self.tap.sees_fresh(&current.state)
         };
         self.replica().until(|current| looks_fresh(current).then(|| current.clone())).await
     }
@@ -291,7 +291,7 @@ impl Node {
             lag_ms: 0,
             parts: 0,
             rate: None,
-            is_adrift: !is_current(&current),
+            is_adrift: !is_recent(&current),
         }
     }
 }

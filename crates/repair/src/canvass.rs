@@ -11,10 +11,11 @@ use ledgerline_committee::{Committee, Signature};
 use ledgerline_ledger::{Attested, Seats, Statement};
 use ledgerline_messages::wire::Call;
 use ledgerline_seat::Seat;
+use ledgerline_tasks::detector::Detector;
 use ledgerline_tasks::timing::Timing;
 use tokio::time::Instant;
 
-use crate::{READYING, lock};
+use crate::{READYING, SLOW_READYING, TURN, lock};
 
 /// How long those who lag are waited for once 2t+1 have answered, and they have no excuse left.
 const STRAGGLING: Duration = Duration::from_secs(4);
@@ -30,11 +31,14 @@ pub struct Audience<'a> {
     pub(crate) seats: Seats,
     /// Those who are not worth a long wait.
     pub(crate) spare: Seats,
+    /// With fewer the call is in vain.
+    pub(crate) needed: usize,
 }
 
 /// How one seat asks its fellows, or another committee, and how long it waits for them.
 pub struct Canvass {
     seat: Arc<Seat>,
+    detector: Arc<Detector>,
     /// For every wait that bytes on their way can lengthen.
     pub timing: Timing,
     /// Who answered probes and yet did not sign for the last repair session that it led, and when they last had a fair wait.
@@ -42,8 +46,8 @@ pub struct Canvass {
 }
 
 impl Canvass {
-    pub fn new(seat: Arc<Seat>, timing: Timing) -> Arc<Self> {
-        Arc::new(Self { seat, timing, idlers: Mutex::default() })
+    pub fn new(seat: Arc<Seat>, detector: Arc<Detector>, timing: Timing) -> Arc<Self> {
+        Arc::new(Self { seat, detector, timing, idlers: Mutex::default() })
     }
 
     pub fn idlers(&self) -> Seats {
@@ -58,7 +62,8 @@ impl Canvass {
 
     /// Some of this member's fellows. One that has lately taken no part must not slow every repair session.
     pub fn fellows(&self, seats: Seats) -> Audience<'_> {
-        Audience { committee: &self.seat.committee, seats, spare: self.idlers() }
+        let committee = &self.seat.committee;
+        Audience { committee, seats, spare: self.idlers(), needed: committee.quorum() }
     }
 
     /// Asks some fellows to sign a statement, and keeps the genuine signatures.
@@ -96,9 +101,10 @@ impl Canvass {
         replies.iter().map(|reply| reply.0).collect()
     }
 
+    /// Patience runs out only once enough have agreed, or too few are left that answer probes. To call again would only add to their load.
     async fn ask<C: Call + Clone, T>(
         &self,
-        Audience { committee, seats, spare }: Audience<'_>,
+        Audience { committee, seats, spare, needed }: Audience<'_>,
         call: C,
         patience: Duration,
         overdue: impl Future<Output = ()>,
@@ -108,7 +114,7 @@ impl Canvass {
         for (seat, call) in seats.iter().zip(std::iter::repeat(call)) {
             calls.push(async move { (seat, self.seat.node.ask(&committee.members[seat].id, call).await) });
         }
-        let (began, mut heard, mut good) = (Instant::now(), spare, Vec::new());
+        let (began, mut heard, mut good) = (Instant::now(), Seats::default(), Vec::new());
         let (mut overdue, mut is_overdue) = (pin!(overdue), false);
         let mut quorate_after = None;
         let mut limits = FuturesUnordered::from_iter([self.timing.sleep_from(began, patience)]);
@@ -121,12 +127,19 @@ impl Canvass {
                     heard = heard.with(seat);
                     good.extend(reply.and_then(|reply| Some((seat, accept(seat, reply)?))));
                 }
-                _ = limits.next() => break,
+                _ = limits.next() => {
+                    let awaited = seats.without(heard).without(self.detector.silent(committee));
+                    let may_suffice = (1..=awaited.count()).contains(&needed.saturating_sub(good.len()));
+                    if !(may_suffice && self.timing.is_running(began, SLOW_READYING)) {
+                        break;
+                    }
+                    limits.push(self.timing.sleep_from(Instant::now(), TURN));
+                }
             }
             if good.len() >= committee.quorum() {
                 let now = Instant::now();
                 let took = *quorate_after.get_or_insert(now - began);
-                if seats.without(heard).is_empty() {
+                if seats.without(spare).without(heard).is_empty() {
                     limits.push(self.timing.sleep_from(now + took, GLANCE));
                 } else if is_overdue {
                     limits.push(self.timing.sleep_from(now + took, STRAGGLING));

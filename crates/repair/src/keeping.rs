@@ -23,7 +23,7 @@ use crate::canvass::Canvass;
 use crate::derive::Deriver;
 use crate::repairer::Repairer;
 use crate::retiring::Retirer;
-use crate::{ABANDONED, READYING, audit};
+use crate::{ABANDONED, READYING, SLOW_READYING, audit};
 
 /// The timeout for which the [`Timing`] of these waits is made. On narrow links a part gets forty times their lag.
 const STEP: Duration = Duration::from_secs(3);
@@ -52,7 +52,7 @@ impl Keeping {
     pub async fn run(self: Arc<Self>, seating: Arc<Seating>) -> Result<(), NodeError> {
         let spill_store = OnceLock::new();
         let keep = |seat: Arc<Seat>| {
-            let canvass = Canvass::new(seat.clone(), self.timing(seat.tenure.partition));
+            let canvass = Canvass::new(seat.clone(), self.tasks.detector.clone(), self.timing(seat.tenure.partition));
             let spill_store = spill_store.get_or_init(|| SpillStore::at(&seat.node, Use::Parts)).clone();
             let repairer = Repairer::new(seat.clone(), self.tasks.clone(), canvass.clone(), spill_store);
             let retirer = Retirer::new(seat.clone(), self.tasks.clone(), canvass.clone());
@@ -82,7 +82,7 @@ impl Keeping {
             let repairer = self.repairer(join.repair_session.partition, tenure).await;
             repairer?.join(leader, join).await
         };
-        timing.timeout(READYING, joined).await.flatten().is_some()
+        timing.timeout(SLOW_READYING, joined).await.flatten().is_some()
     }
 
     /// Keeps one result of a part that it has joined, and says whether it could.
@@ -99,7 +99,7 @@ impl Keeping {
         let Resharing { partition, tenure, .. } = call.resharing;
         let timing = self.timing(partition);
         let signed = async { self.repairer(partition, tenure).await?.countersign(leader, call).await };
-        timing.timeout(READYING, signed).await?
+        timing.timeout(SLOW_READYING, signed).await?
     }
 
     /// Writes a derived batch to disk, and signs for it.
@@ -107,27 +107,27 @@ impl Keeping {
         let timing = self.timing(derivation.partition);
         let signed =
             async { self.deriver(derivation.partition, derivation.tenure).await?.certify(caller, derivation).await };
-        timing.timeout(READYING, signed).await?
+        timing.timeout(SLOW_READYING, signed).await?
     }
 
     /// Reads a pack back, and signs for that.
     pub async fn confirm(&self, caller: PublicKey, Confirm(word): Confirm) -> Option<Signature> {
         let signed = async { self.deriver(word.partition, word.tenure).await?.confirm(caller, word).await };
-        self.timing(word.partition).timeout(READYING, signed).await?
+        self.timing(word.partition).timeout(SLOW_READYING, signed).await?
     }
 
     /// Reads the key table back, and signs for retiring the objects that this member has restored.
     pub async fn retire(&self, caller: PublicKey, Retire(word): Retire) -> Option<Signature> {
         let tenure = Tenure { partition: word.partition, number: word.tenure };
         let signed = async { self.keepers_of(tenure).await?.retirer.upgrade()?.sign(caller, word).await };
-        self.timing(tenure.partition).timeout(READYING, signed).await?
+        self.timing(tenure.partition).timeout(SLOW_READYING, signed).await?
     }
 
     /// Signs for making again an object that this member has failed to restore.
     pub async fn spoil(&self, caller: PublicKey, Spoil(word): Spoil) -> Option<Signature> {
         let tenure = Tenure { partition: word.partition, number: word.tenure };
         let signed = async { self.keepers_of(tenure).await?.retirer.upgrade()?.sign_spoilage(caller, word).await };
-        self.timing(tenure.partition).timeout(READYING, signed).await?
+        self.timing(tenure.partition).timeout(SLOW_READYING, signed).await?
     }
 
     /// How many parts have reached its seats.
@@ -152,7 +152,7 @@ impl Keeping {
     pub async fn approve(&self, caller: PublicKey, Approve(handover): Approve) -> Option<Signature> {
         let approved =
             async { self.repairer(handover.partition, handover.tenure).await?.approve(caller, handover).await };
-        timeout(READYING, approved).await.ok()?
+        self.timing(handover.partition).timeout(SLOW_READYING, approved).await?
     }
 
     fn timing(&self, partition: PartitionId) -> Timing {
@@ -170,7 +170,7 @@ impl Keeping {
     /// The caller may have seen the draw before this node has.
     async fn keepers_of(&self, tenure: Tenure) -> Option<Keepers> {
         let mut all = self.keepers.subscribe();
-        Some(timeout(READYING, all.wait_for(|all| all.contains_key(&tenure))).await.ok()?.ok()?[&tenure].clone())
+        Some(timeout(SLOW_READYING, all.wait_for(|all| all.contains_key(&tenure))).await.ok()?.ok()?[&tenure].clone())
     }
 }
 

@@ -25,8 +25,10 @@ use ledgerline_store::Error;
 pub use amending::Amending;
 pub use keeping::Keeping;
 
-/// How long a member may take to reach the state that a request rests on, and to read or fetch what it needs.
+/// How long a member usually takes at most to reach the state that a request rests on, and to read or fetch what it needs.
 const READYING: Duration = Duration::from_secs(5);
+/// The same for one that is overloaded, and as far behind the log as a working member can be. It is waited for only if it is needed.
+const SLOW_READYING: Duration = ledgerline_client::RECENT;
 /// How long each member waits for each one ahead of it in turn.
 const TURN: Duration = Duration::from_secs(1);
 /// How long a signature that retires batches waits for fellows to be topped up. It is longer than a liar's repair pipeline can keep the

@@ -101,9 +101,10 @@ impl Detector {
         (0..committee.n()).filter(|&seat| self.missed(&committee.members[seat].id).is_some()).collect()
     }
 
-    /// For how long a node has been so.
+    /// For how long a node has been so, unless its links have since turned out to be that slow.
     pub fn silence(&self, id: &PublicKey) -> Duration {
-        self.missed(id).map_or(Duration::ZERO, |since| since.elapsed())
+        let silence = self.missed(id).map(|since| since.elapsed());
+        silence.filter(|&silence| self.is_overdue(id, silence + TICK * PATIENCE)).unwrap_or_default()
     }
 
     /// The seats that answer probes, but have long been unable to do more, as with a fast clock.

@@ -249,7 +249,7 @@ fn hold_back(t: usize) {
     let liar = &liars[0];
     network.restart();
     books.check(&network);
-    let long_after = attested.statement.made_ms + Resharing::LIFE_MS;
+    let long_after = attested.statement.made_ms + Resharing::PASSING_OVER_MS;
     let has_passed = |current: &Arc<Snapshot>| (current.tip.moment.time_ms > long_after).then_some(());
     runtime.block_on(in_time("time has passed", liar.node().replica().until(has_passed)));
 

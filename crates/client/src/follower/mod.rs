@@ -31,13 +31,17 @@ use self::moves::Notices;
 pub use self::owners::Owners;
 use self::search::Search;
 pub(crate) use self::turns::Turns;
-use crate::{Backoff, BadUpdate, Replica, Step, is_current};
+use crate::{Backoff, BadUpdate, Replica, Step, is_current, is_recent};
 
 /// How long an answer may take beyond [`Follow::WAIT`]. It doubles after each late one, for the sake of slow links.
 const PATIENCE: Backoff = Backoff::from_millis(1000, 30_000);
 
 /// The pause after a failure. It doubles while failures last.
 const PAUSE: Backoff = Backoff::from_millis(2, 500);
+
+/// How long an upstream is kept whose blocks come late. It doubles while every upstream's do, as in an overloaded network, which
+/// a handshake for each block would keep so.
+const TRIAL: Backoff = Backoff::from_millis(250, 30_000);
 
 /// Upstreams are picked afresh after one to two times this long. Else the first nodes would stay on the council for ever,
 /// since there were no relays yet when they picked.
@@ -125,7 +129,7 @@ impl Follower {
         take: &impl Fn(Update) -> F,
         mut starting: bool,
     ) {
-        let (mut patience, mut pause) = (PATIENCE, PAUSE);
+        let (mut patience, mut pause, mut trial) = (PATIENCE, PAUSE, TRIAL);
         let (mut turns, mut search) = (Turns::default(), Search::default());
         let mut has_met_silence = false;
         // An upstream can feign a rest. Somebody is waiting for a client, so that goes on asking others with one of its two.
@@ -145,7 +149,7 @@ impl Follower {
             let began = Instant::now();
             let in_tenure = || began.elapsed() < tenure;
             for peer in round.into_iter().take_while(|_| in_tenure()) {
-                let mut lent = None;
+                let (mut lent, mut trial_ends) = (None, None);
                 let is_lent = |lent: Option<Instant>| lent.is_some_and(|since| since.elapsed() < CATCHING_UP);
                 while (in_tenure() || is_lent(lent)) && self.upstreams.borrow()[1 - slot] != Some(peer) {
                     let follow = Follow::beyond(&self.replica.current(), starting);
@@ -181,10 +185,16 @@ impl Follower {
                     // One that drips old blocks is left as surely as one that sends none. But a long snapshot has aged on its
                     // way, and only its sender has kept the blocks since.
                     let owes_nothing = starting || (sits_out_rests && current.is_idle());
-                    if !(is_current(&current) || (is_lent(lent) && has_moved)) || !(has_moved || owes_nothing) {
+                    let mut is_on_trial =
+                        || Instant::now() < *trial_ends.get_or_insert_with(|| Instant::now() + trial.advance());
+                    let is_excused = has_moved && (is_lent(lent) || (is_recent(&current) && is_on_trial()));
+                    if !(is_current(&current) || is_excused) || !(has_moved || owes_nothing) {
                         break;
                     }
                     starting = false;
+                }
+                if trial_ends.is_none() && !in_tenure() {
+                    trial = TRIAL;
                 }
                 self.upstreams.send_modify(|upstreams| upstreams[slot] = None);
                 pause.wait().await;

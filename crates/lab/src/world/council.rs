@@ -43,6 +43,8 @@ pub enum Mischief {
     Usurper(usize),
     /// No committee's Seat or Release gets in.
     NoHandovers,
+    /// Blocks are from 6 to 22 s old when nodes have them, as on saturated machines.
+    Late,
 }
 
 #[derive(Default)]
@@ -114,7 +116,8 @@ impl Council {
                 assert!(step.reached.state.survives_encoding(), "a snapshot would lose a part of the state");
                 log.filed.extend(step.applied.iter().filter_map(|it| it.outcome.as_ref().ok()?.filed.clone()));
                 self.replica.publish(step);
-                log.blocks.push((now() + round_trip * 3 / 2, self.notary.certify(block)));
+                let lateness = if log.mischief == Some(Mischief::Late) { lateness(now()) } else { Duration::ZERO };
+                log.blocks.push((now() + round_trip * 3 / 2 + lateness, self.notary.certify(block)));
             }
         }
         kernel::with(|kernel| {
@@ -138,6 +141,12 @@ impl Council {
         };
         Block { header, entries }
     }
+}
+
+/// It rises and falls by 0.4 s a second, so that no node takes it for its clock's error.
+fn lateness(now: Duration) -> Duration {
+    let phase_ms = (now.as_millis() % 80_000) as u64;
+    Duration::from_millis(6_000 + phase_ms.abs_diff(40_000) * 2 / 5)
 }
 
 /// The most members that are running and reach each other, and the round trip of the median one.

@@ -72,7 +72,7 @@ impl Partition {
     ) -> Result<Seats, Rejection> {
         self.check_draft(draft)?;
         let signers = draft.derivation.verify(network, &self.committee, self.committee.quorum())?;
-        self.sitting.hold_derived(at, now, &draft.derivation.statement.resharing(), signers)?;
+        self.sitting.hold_derived(network.rules, at, now, &draft.derivation.statement.resharing(), signers)?;
         self.archive.generations += 1;
         self.archive.draft = Some(draft.table.clone().into());
         self.drop_spent_tables();

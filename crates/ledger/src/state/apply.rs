@@ -359,6 +359,13 @@ impl State {
 
     fn reshare(&mut self, network: &Network, now: Moment, attested: &Attested<Resharing>) -> Result<Filing, Rejection> {
         let (resharing, at) = (attested.statement.clone(), self.next());
+        let custody = self.partition(resharing.partition)?.custody(resharing.tenure);
+        let is_old = now.time_ms > resharing.made_ms.saturating_add(Resharing::PASSING_OVER_MS);
+        if is_old
+            && custody.is_some_and(|it| !resharing.passed_over.among(self.roster.serving(&it.committee)).is_empty())
+        {
+            return Err(Rejection::Outdated);
+        }
         let (signers, taken) = self.partition_mut(resharing.partition)?.reshare(network, at, now, attested)?;
         Ok(Some((
             History::Custody(resharing.partition, resharing.tenure),

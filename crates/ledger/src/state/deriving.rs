@@ -116,6 +116,6 @@ impl State {
     ) -> Result<(), Rejection> {
         let Disclaimer { partition, tenure, .. } = it.statement;
         it.verify(network)?;
-        self.partition_mut(partition)?.custody_mut(tenure)?.disclaim(now, &it.signer, &it.statement)
+        self.partition_mut(partition)?.custody_mut(tenure)?.disclaim(network.rules, now, &it.signer, &it.statement)
     }
 }

@@ -25,7 +25,7 @@ impl Partition {
         summary: Summary,
     ) -> Result<Seats, Rejection> {
         let signers = attested.verify(network, &self.committee, self.committee.quorum())?;
-        self.sitting.hold_derived(at, now, &attested.statement.resharing(), signers)?;
+        self.sitting.hold_derived(network.rules, at, now, &attested.statement.resharing(), signers)?;
         self.summaries.generations = summary.generation + 1;
         if summary.pages < network.summary_pages().len() {
             self.summaries.draft = Some((attested.statement.update.and_then(|update| update.from), summary));

@@ -160,7 +160,8 @@ fn a_resharing_counts_only_for_a_moment_after_it_is_signed() {
     let mut log = Log::founded(4, 0);
     log.save(0..1, &[0, 1, 2]);
     let (entry, made_ms) = (resharing(&log, 0, &[1, 2, 3], &[0]), log.now.time_ms);
-    for (now_ms, why) in [(made_ms - 1, Rejection::Premature), (made_ms + Resharing::LIFE_MS + 1, Rejection::Outdated)]
+    for (now_ms, why) in
+        [(made_ms - 1, Rejection::Premature), (made_ms + Resharing::PASSING_OVER_MS + 1, Rejection::Outdated)]
     {
         log.now.time_ms = now_ms;
         assert_eq!(log.apply(&entry), Err(why));

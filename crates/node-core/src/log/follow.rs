@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_client::{age, is_current, now_ms};
+use ledgerline_client::{is_current, is_recent, now_ms};
 use ledgerline_ledger::{Endorsed, Entry, Item, Reveal, Snapshot, Statement};
 use ledgerline_messages::wire;
 use ledgerline_messages::wire::Update;
@@ -19,9 +19,6 @@ const FAN_OUT: usize = 16;
 
 /// A member whose seat delivers nothing for this long, beyond any rest, asks other nodes. Its term may have ended without it.
 const SILENCE: Duration = Duration::from_secs(3);
-
-/// A member that is catching up does nothing about states older than this, for which nobody is waiting.
-const WORTH_ACTING_ON: Duration = Duration::from_secs(30);
 
 /// The start of a node that may have blocks in its seat on the council which it has not applied.
 ///
@@ -81,11 +78,12 @@ pub async fn wake_council(node: &Node) -> Infallible {
 
 /// The nodes that this one may follow. With the council first and the rest in order of joining, they are the first
 /// sixteenth of those before it, or the council if that is more. So there are no cycles, and few hops. A node that is
-/// behind does not know who those are today, and tries everybody.
+/// out of step does not know who those are today, and tries everybody.
 fn relays(node: &Node, current: &Snapshot) -> Vec<Peer> {
     let (roster, council) = (current.state.roster(), current.state.council());
-    let mut relays = if is_current(current) { node.follower.council() } else { node.follower.everybody() };
-    if is_current(current) && !council.has(node.network(), &node.id()) {
+    let is_in_step = node.replica().is_in_step();
+    let mut relays = if is_in_step { node.follower.council() } else { node.follower.everybody() };
+    if is_in_step && !council.has(node.network(), &node.id()) {
         let joined = roster.node(&node.id()).map(|me| me.joined);
         let mut earlier: Vec<_> = roster
             .nodes()
@@ -104,7 +102,7 @@ pub async fn endorse_snapshots(node: &Node) -> Infallible {
     let mut due = node.log.due.subscribe();
     loop {
         due.changed().await.expect("the node holds the sender");
-        let checkpoint = due.borrow_and_update().filter(|_| age(node.replica().current().tip) < WORTH_ACTING_ON);
+        let checkpoint = due.borrow_and_update().filter(|_| is_recent(&node.replica().current()));
         if let (Some(checkpoint), Some(seat)) = (checkpoint, node.chamber.seat()) {
             tokio::select! {
                 Some(endorsement) = seat.endorse(checkpoint.digest(node.network())) => {
@@ -123,7 +121,7 @@ pub async fn prompt_draws(node: &Node) -> Infallible {
     loop {
         states.changed().await.expect("the node holds the sender");
         let current = states.borrow_and_update().clone();
-        let Some(seat) = node.chamber.seat().filter(|_| age(current.tip) < WORTH_ACTING_ON) else { continue };
+        let Some(seat) = node.chamber.seat().filter(|_| is_recent(&current)) else { continue };
         if let Some(chime) = current.state.chime(node.network(), current.tip.moment) {
             node.offer(Item::Entry(Entry::Chime(chime)));
         }

@@ -274,8 +274,9 @@ impl<'a> RepairPipeline<'a> {
         let is_spare = |&seat: &usize| {
             !repairer.tasks.suspect_list().is_reliable(&source.committee, &source.committee.members[seat].id)
         };
-        let senders =
-            Audience { committee: &source.committee, seats: senders, spare: senders.iter().filter(is_spare).collect() };
+        let needed = fewest_senders(&source.committee, repair_session.rescue);
+        let spare = senders.iter().filter(is_spare).collect();
+        let senders = Audience { committee: &source.committee, seats: senders, spare, needed };
         let join = |sending| Join { repair_session: repair_session.clone(), part, sending };
         // One that missed a probe may only be on a slow line. Unless it is called, it leads for the same batches.
         let mut fellows = repairer.canvass.fellows((0..repairer.seat.committee.n()).collect());

@@ -35,7 +35,8 @@ const LEAST_PATIENCE: Duration = Duration::from_secs(10);
 /// The alarm is raised this many times sooner when the silent members cost a committee its quorum.
 const HASTE: u32 = 5;
 
-/// What has read back is taken to be sound for as long as a signature counts, and for this many times as long as that took.
+/// What has read back is taken to be sound for this long, and for this many times as long as that took.
+const READ_BACK_LIFE: Duration = Duration::from_secs(15);
 const READ_BACK_REST: u32 = 4;
 
 /// The batches that a member has last read every byte of, and until when it relies on that.
@@ -297,7 +298,7 @@ impl Repairer {
                 self.seat.doubt();
             }
             let took = began.elapsed();
-            let until = Instant::now() + Duration::from_millis(Handover::LIFE_MS) + took * READ_BACK_REST;
+            let until = Instant::now() + READ_BACK_LIFE + took * READ_BACK_REST;
             self.read_back.send_replace(lacked.map(|lacked| (retired.stored_for(&all.without(&lacked)), until)));
             sleep(took).await;
         }

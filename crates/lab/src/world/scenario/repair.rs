@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::{HOME_LINE, SECOND, Scenario, Step};
+use super::{Dice, HOME_LINE, Query, SECOND, Scenario, Step};
 
 /// The trips of each driver. They make batches of a few megabytes.
 const TRIPS_EACH: usize = 250;
@@ -35,6 +35,26 @@ impl Scenario {
         scenario.load(trips.div_ceil(TRIPS_EACH), TRIPS_EACH);
         scenario.at(Duration::ZERO, [Step::AwaitHonestHolders]);
         scenario.lose(seats / 3 + 1)
+    }
+
+    pub(super) fn receipts_amid_rescue(seats: usize, trips: usize) -> Self {
+        let mut scenario = Self::rescue(seats, trips);
+        let wait = scenario.steps.iter().position(|it| matches!(it.1, Step::AwaitResharing)).expect("a repair has one");
+        let contribute = |driver| [Step::Contribute { driver, trips: 12, repeats: 0 }, Step::AwaitReceipt];
+        scenario.steps.splice(wait..wait, (1000..1012).flat_map(contribute).map(|step| (SECOND * 20, step)));
+        scenario
+    }
+
+    /// Only the one member is lost, so any further handoff has undone work.
+    pub(super) fn late_log(seats: usize, trips: usize, dice: &mut Dice) -> Self {
+        let mut scenario = Self::calm(seats, vec![HOME_LINE; seats + 3], SECOND * 3600);
+        scenario.load(trips.div_ceil(TRIPS_EACH), TRIPS_EACH);
+        let (loss, contribute) =
+            (SECOND * 40 + dice.up_to(SECOND * 80), Step::Contribute { driver: 1000, trips: 12, repeats: 0 });
+        scenario.at(SECOND, [Step::DelayBlocks]);
+        scenario.at(loss, [Step::Phase("repair"), Step::Decimate(1), Step::AwaitDraw, Step::AwaitResharing]);
+        scenario.at(loss, [Step::Phase("work"), contribute, Step::Ask(Query::Totals), Step::Settle]);
+        scenario
     }
 
     /// The committee loses some members. The phase "draw" lasts until others are drawn, and "repair" until those hold everything.
