@@ -348,6 +348,10 @@ pub fn weight(entry: &[u8]) -> usize {
 
 /// Makes a call, and waits for its answer for as long as `patience`.
 pub async fn call<C: Call>(endpoint: &Endpoint, peer: Peer, call: C, patience: Duration) -> Result<C::Reply, NoReply> {
-    let reply = tokio::time::timeout(patience, endpoint.call(peer, encode(&call.into()))).await;
-    borsh::from_slice(&reply.map_err(|_| NoReply::Late)??).map_err(|_| NoReply::Malformed)
+    tokio::time::timeout(patience, call_as(endpoint, peer, Class::Control, call)).await.map_err(|_| NoReply::Late)?
+}
+
+/// Makes one of any class, and waits for as long as the link lives. A long answer must not be of the control class, which nothing overtakes.
+pub async fn call_as<C: Call>(endpoint: &Endpoint, peer: Peer, class: Class, call: C) -> Result<C::Reply, NoReply> {
+    borsh::from_slice(&endpoint.call_as(peer, class, encode(&call.into())).await?).map_err(|_| NoReply::Malformed)
 }

@@ -122,9 +122,9 @@ mod tests {
     use super::*;
 
     const MS: Duration = Duration::from_millis(1);
-    const BULK: Lane = Lane { band: 1, class: Class::Rescue };
+    const BULK: Lane = Lane { band: 1, class: Class::Intake };
     const SHORT: Lane = Lane { band: 0, ..BULK };
-    const RESCUE: usize = Class::Rescue as usize;
+    const INTAKE: usize = Class::Intake as usize;
 
     /// Sends all that it may for a minute, over a line of so many bytes a second. Gives the part of the line that it used, and the
     /// longest wait in its queue.
@@ -135,7 +135,7 @@ mod tests {
             while let Some((_, ack)) = acks.pop_front_if(|(due, _)| *due <= now) {
                 flight.acknowledge(now, ack).unwrap();
             }
-            while let bytes @ 1.. = flight.room(now)[RESCUE].min(16 << 10) {
+            while let bytes @ 1.. = flight.room(now)[INTAKE].min(16 << 10) {
                 flight.note_written(now, bytes, BULK);
                 free = free.max(now) + Duration::from_secs_f64(bytes as f64 / line);
                 acks.push_back((free + round_trip, Ack { bytes: bytes as u64, stamp: now, delay: free - now }));
@@ -161,8 +161,8 @@ mod tests {
             let (stamp, delay) = (minute * 60_000 * MS, delay_ms * MS);
             flight.note_written(stamp, bytes, BULK);
             flight.acknowledge(stamp + 60 * MS + delay, Ack { bytes: bytes as u64, stamp, delay }).unwrap();
-            assert!(flight.room(stamp + 400 * MS)[RESCUE] > bytes / 2);
-            assert_eq!(flight.room(stamp + 20_000 * MS)[RESCUE], then);
+            assert!(flight.room(stamp + 400 * MS)[INTAKE] > bytes / 2);
+            assert_eq!(flight.room(stamp + 20_000 * MS)[INTAKE], then);
         }
     }
 

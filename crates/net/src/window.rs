@@ -43,11 +43,12 @@ pub(crate) struct Window {
 }
 
 impl Window {
-    /// For one of the links to so many fellows. Drivers wait for uploads, and data is at stake in a rescue, so those have none.
+    /// For one of the links to so many fellows. Drivers wait for uploads, so those have none. A rescue gives way to nothing else.
     pub fn of(class: Class, fellows: usize) -> Option<Self> {
         // The assured parts of a usual line come to less than all of it, or a queue would feed itself.
         let (target_ms, share) = match class {
-            Class::Control | Class::Intake | Class::Rescue => return None,
+            Class::Control | Class::Intake => return None,
+            Class::Rescue => (40, 0.4),
             Class::Job => (25, 0.5),
             Class::Repair => (7, Yielding::SHARE),
             Class::Background => (4, 0.05),

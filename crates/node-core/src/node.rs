@@ -4,7 +4,6 @@ use std::ops::Range;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
 
 use ledgerline_archive::Archive;
 use ledgerline_client::files::{self, FileError};
@@ -215,7 +214,12 @@ impl Node {
 
     /// Makes a call to a node on the roster, and waits for as long as the link lives.
     pub async fn ask<C: Call>(&self, id: &PublicKey, call: C) -> Option<C::Reply> {
-        wire::call(self.follower.endpoint(), self.follower.peer(id)?, call, Duration::MAX).await.ok()
+        self.ask_as(id, Class::Control, call).await
+    }
+
+    /// The same, for a call and an answer of any class.
+    pub async fn ask_as<C: Call>(&self, id: &PublicKey, class: Class, call: C) -> Option<C::Reply> {
+        wire::call_as(self.follower.endpoint(), self.follower.peer(id)?, class, call).await.ok()
     }
 
     /// Puts an entry in the log, and says what became of it. See [`Follower::settle`].

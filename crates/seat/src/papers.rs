@@ -5,16 +5,17 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
-use ledgerline_committee::PublicKey;
+use ledgerline_committee::{Class, PublicKey};
 use ledgerline_ledger::{Derived, Event, History, Ranges, Record};
 use ledgerline_messages::saving::{FetchPapers, MAX_ROWS, Papers};
-use ledgerline_messages::wire;
 use ledgerline_sharing::Digest;
 use ledgerline_store::{BatchId, Error, Snapshot, Store};
 
 use super::{Directory, Saved, Seat, Seating};
 use crate::{blocking, lock};
 
+/// A rescue may be waiting for them, but probes and blocks must not wait behind them.
+pub(crate) const CLASS: Class = Class::Rescue;
 /// How long a fellow may be silent. A large batch has megabytes of papers.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(20);
 /// How long one fellow has before the next is asked too, and how much longer for each row. On links that a handoff fills, a
@@ -174,8 +175,7 @@ impl Seat {
         let ask = |member: PublicKey| {
             let (node, call) = (node.clone(), FetchPapers { partition, batches: batches.clone() });
             async move {
-                let (endpoint, peer) = (node.follower().endpoint(), node.follower().peer(&member)?);
-                endpoint.while_moving(&member, PATIENCE, wire::call(endpoint, peer, call, Duration::MAX)).await?.ok()?
+                node.follower().endpoint().while_moving(&member, PATIENCE, node.ask_as(&member, CLASS, call)).await??
             }
         };
         let (mut unasked, mut calls) = (fellows.into_iter(), tokio::task::JoinSet::new());

@@ -169,6 +169,16 @@ fn a_resharing_counts_only_for_a_moment_after_it_is_signed() {
 }
 
 #[test]
+fn one_that_passes_nobody_over_may_be_slow_to_reach_the_log() {
+    let mut log = Log::founded(4, 0);
+    log.save(0..1, &[0, 1, 2]);
+    let entry = resharing(&log, 0, &[0, 1, 2, 3], &[]);
+    log.now.time_ms += Resharing::LIFE_MS;
+    log.apply(&entry).unwrap();
+    assert_eq!(holders(&log), [0, 1, 2, 3]);
+}
+
+#[test]
 fn no_resharing_voids_another_and_none_is_taken_twice() {
     let mut log = Log::founded(4, 0);
     log.save(0..1, &[0, 1, 2]);

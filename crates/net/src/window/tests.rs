@@ -121,6 +121,15 @@ fn a_link_on_which_delays_are_made_up_leaves_its_room_to_the_others() {
 }
 
 #[test]
-fn uploads_and_rescues_are_never_held_back() {
-    assert_eq!(Class::ALL.map(|class| Window::of(class, 21).is_some()), [false, false, false, true, true, true]);
+fn uploads_are_never_held_back() {
+    assert_eq!(Class::ALL.map(|class| Window::of(class, 21).is_some()), [false, false, true, true, true, true]);
+}
+
+#[test]
+fn rescues_fill_a_downlink_without_overflowing_it_and_leave_jobs_only_their_assured_rate() {
+    let alone = meet(&[Class::Rescue; 21], HOME, 60 * MS, honest);
+    assert!(alone.used() > 0.95 && alone.wait < 80 * MS, "{}, {:?}", alone.used(), alone.wait);
+    let beside = meet(&[Class::Rescue, Class::Job].repeat(21), HOME, 60 * MS, honest);
+    let share: f64 = beside.shares.iter().step_by(2).sum();
+    assert!(share > 0.45 && beside.wait < 80 * MS, "{share}, {:?}", beside.wait);
 }

@@ -160,7 +160,11 @@ impl Seat {
             return blocking(move || seat.read_part(&table, part)).await.ok();
         };
         let call = FetchDirectory { partition: self.tenure.partition, table: of.number(), part };
-        self.node.follower().endpoint().while_moving(&fellow, PATIENCE, self.node.ask(&fellow, call)).await??
+        self.node
+            .follower()
+            .endpoint()
+            .while_moving(&fellow, PATIENCE, self.node.ask_as(&fellow, crate::papers::CLASS, call))
+            .await??
     }
 
     /// Tries this seat's disk, and then one fellow after another. Each has a while to itself.
