@@ -21,6 +21,7 @@ One file for each decision: the problem, the options that were tried, their numb
 - [A review of questions, pages and exhibits](review-of-questions.md)
 - [A saturated committee](saturation.md)
 - [A storm on home links](storms.md)
+- [Overload slows work, and does not undo it](overload.md)
 - [A timeout does not cancel](timeouts-and-cancellations.md)
 - [A trip counts once](counting-once.md)
 - [A trip that resembles a saved one](resembling-trips.md)
