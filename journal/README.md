@@ -104,6 +104,7 @@ One file for each decision: the problem, the options that were tried, their numb
 - [Real exports](real-exports.md)
 - [Redrawing a committee that has lost its quorum](lost-quorums.md)
 - [Retiring archived rows](retirement.md)
+- [What the archive could lose, leak or wait for](archive-losses.md)
 - [Robust standard errors](robust-errors.md)
 - [Rotating the council](council-rotation.md)
 - [Rules 4, and upgrades under load](rules-4.md)

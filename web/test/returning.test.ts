@@ -1,6 +1,8 @@
 // A device keeps a driver's tags, and a new one recalls them from the archive. Neither is believed beyond what members testify.
 
 import assert from "node:assert/strict";
+import { readdirSync, rmSync } from "node:fs";
+import { basename, join } from "node:path";
 import { test } from "node:test";
 import type { Pool } from "../src/pool/pool.ts";
 import { sleep } from "../src/pool/trouble.ts";
@@ -98,4 +100,39 @@ test("archived trips are known to old phones and new, keep their receipts, and c
   assert.deepEqual([driver.saved.size, hasLapsed(driver, receipt)], [0, true]);
   assert.equal((await send(newPool(), 5)).new_trips, 5);
   assert.equal(await count(), 5);
+});
+
+test("once an object is given up, its trips can be sent again and the rest taken back, but not on a gateway's word", async (context) => {
+  const options = "--indexed-rows 16 --archive-after 1s --epoch 16s --grace 4s";
+  const { dir, newPool, newDriver, send, run } = await enrolled(context, options);
+  const deadline = AbortSignal.timeout(400_000);
+  const until = async (holds: (partition: any) => boolean) => {
+    while (!holds((await run("status"))[0].partitions[0])) await sleep(500, deadline);
+  };
+  const files = () => readdirSync(dir, { recursive: true, encoding: "utf8" });
+  const fragments = () => files().filter((file) => /fragments.\d{4}.[0-9a-f]{64}$/.test(file));
+  await send(newPool(), 70);
+  await until((it) => it.archive?.fewest_fragments === 1024);
+  await run("local", "down", dir);
+  const first = basename(fragments()[0]);
+  await run("local", "start", dir);
+  for (const trips of [140, 160]) await send(newPool(), trips);
+  await until((it) => it.archived_rows >= 140);
+
+  await run("local", "down", dir);
+  for (const file of fragments()) if (file.endsWith(first)) rmSync(join(dir, file));
+  await run("local", "start", dir);
+  for (const group of [0, 1, 2]) {
+    const key = join(dir, `keys/group-${group}.key`);
+    await run("group", "--key", key, "exclude", "--unreadable", "0", join(dir, "petition"));
+  }
+  const count = async () => (await run("query", "--without-lost", "SELECT count(*) FROM trips")).at(-1).rows[0][0];
+  assert.equal(await count(), 90);
+
+  // Every member seems to have found the same other tags.
+  const spoil = (reply: Bytes) => reply.map((byte, at) => (at === reply.length - 1 ? byte ^ 1 : byte));
+  await assert.rejects(send(tapped(newPool(), "/recall", spoil), 160, impatient(3)), /it waits/);
+  assert.deepEqual([(await send(newPool(), 160)).new_trips, await count()], [70, 160]);
+  await withdraw(newPool(), patient, newDriver());
+  assert.deepEqual([(await send(newPool(), 5)).new_trips, await count()], [5, 5]);
 });

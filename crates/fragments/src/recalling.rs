@@ -8,8 +8,9 @@ use std::time::Duration;
 
 use ledgerline_archive::{Name, STRIPE, sample_hash};
 use ledgerline_client::lock;
-use ledgerline_committee::{Class, PublicKey};
+use ledgerline_committee::{Class, PublicKey, Signature};
 use ledgerline_ledger::archive::Tagged;
+use ledgerline_ledger::{Ranges, Statement};
 use ledgerline_messages::saving::{RecallArchived, Recollection};
 use tokio::time::{Instant, timeout_at};
 
@@ -54,7 +55,7 @@ impl Kept {
 
 impl Fragments {
     /// It refuses a driver that has nothing archived in a partition of this node's.
-    pub async fn recall(&self, RecallArchived(signed): RecallArchived) -> Option<Recollection> {
+    pub async fn recall(&self, RecallArchived(signed): RecallArchived) -> Option<(Signature, Recollection)> {
         let (current, began, driver) = (self.node.replica().current(), Instant::now(), signed.signer);
         (signed.statement.made_ms.abs_diff(current.tip.moment.unix_ms()) < GOOD_FOR_MS).then_some(())?;
         signed.verify(self.node.network()).ok()?;
@@ -64,21 +65,25 @@ impl Fragments {
 
         let objects = self.catalogues.of(self.node.follower(), partition, table).await?;
         let (after, mut bytes) = (signed.statement.after, 0);
-        let mut found = Recollection { through: after, uploads: Vec::new() };
-        for object in objects.iter().filter(|object| *object.positions.end() > after) {
-            let Ok(Some(uploads)) = timeout_at(began + PATIENCE, self.uploads_in(object.name, driver)).await else {
-                break;
+        let mut found =
+            Recollection { call: (signed.statement, driver), through: after, batches: 0, uploads: Vec::new() };
+        for object in objects.iter() {
+            let is_given_up = Ranges::from(object.scope.batches.clone()).without(&partition.lost).is_empty();
+            let read = match is_given_up || *object.positions.end() <= after {
+                true => Some(Arc::default()),
+                false => timeout_at(began + PATIENCE, self.uploads_in(object.name, driver)).await.ok().flatten(),
             };
+            let Some(uploads) = read else { break };
             for upload in uploads.iter().filter(|it| it.upload.driver == driver && it.position > after) {
                 bytes += upload.tags.len();
                 found.uploads.push(upload.clone());
             }
-            found.through = *object.positions.end();
-            if began.elapsed() > WHILE || bytes > BYTES {
+            (found.through, found.batches) = (found.through.max(*object.positions.end()), object.scope.batches.end);
+            if found.through > after && (began.elapsed() > WHILE || bytes > BYTES) {
                 break;
             }
         }
-        Some(found)
+        Some((self.node.keys().signing.sign(&found.digest(self.node.network())), found))
     }
 
     /// An object's uploads of a driver, and perhaps of others.

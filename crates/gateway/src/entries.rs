@@ -51,12 +51,12 @@ pub async fn receipt(gateway: State<Arc<Gateway>>, body: Bytes) -> Result<Vec<u8
     }
 }
 
-/// The proof of a driver's account in the archive, which a withdrawal must carry if its first upload is retired.
+/// The proof of a driver's account in the archive, which a withdrawal must carry if its first upload has been given a key.
 pub async fn account(gateway: State<Arc<Gateway>>, body: Bytes) -> Result<Vec<u8>, Problem> {
     let driver: PublicKey = borsh::from_slice(&body).map_err(Problem::malformed)?;
     let current = gateway.host.follower().replica().current();
     let partition = current.state.partition_of(&driver).map_err(Problem::unavailable)?;
-    let table = partition.archive().settled().ok_or_else(|| Problem::unavailable("nothing is archived"))?;
+    let table = partition.archive().kept().next().ok_or_else(|| Problem::unavailable("nothing is archived"))?;
     let fetch = FetchDirectory { partition: partition.id, table: table.number(), part: DirectoryPart::Account(driver) };
     let ask = async |member: &Member| {
         let bytes = gateway.call(&member.id, fetch, PATIENCE).await.ok()??;

@@ -5,6 +5,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::archive::Remains;
 use crate::{Accumulator, Derived, Extent, Partition, Position, Ranges};
 
 /// What stands for the batches that are retired into the archive.
@@ -39,16 +40,20 @@ pub(crate) struct Retiring {
     pub table: Option<Derived>,
     /// When a table was last given up, and with it the sequence numbers of the drivers who had no later upload.
     pub renumbered: Position,
+    /// What it takes to move the boundary back, until the committee that last moved it is released.
+    pub remains: Option<Remains>,
+    pub reinstatements: u32,
 }
 
 impl Retiring {
-    /// Those of the halves of a split. Running jobs cut their rows again then, so nothing stays announced.
+    /// Those of the halves of a split. Running jobs cut their rows again then, so nothing stays announced. No half copies retired shares.
     pub fn halves(&self) -> [Self; 2] {
         let Boundary { extent: whole, lower, .. } = self.boundary;
         [lower, whole.each(lower, u64::saturating_sub)].map(|extent| {
             let extent = Extent { batches: whole.batches, ..extent };
             let lower = Extent { batches: whole.batches, ..extent.each(extent, |count, _| count / 2) };
-            Self { boundary: Boundary { extent, lower, ..self.boundary.clone() }, announced: None, ..*self }
+            let boundary = Boundary { extent, lower, ..self.boundary.clone() };
+            Self { boundary, announced: None, remains: None, ..*self }
         })
     }
 }

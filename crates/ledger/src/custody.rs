@@ -312,6 +312,16 @@ impl Custody {
         self.set_holders(batches, (0..self.shelves.len()).collect());
     }
 
+    /// Has every member lack some batches until it says otherwise. What any has said or signed before counts for nothing.
+    pub(crate) fn doubt(&mut self, at: Position, batches: &Ranges, has_had_them: bool) {
+        self.set_holders(batches, Seats::default());
+        if has_had_them {
+            self.unshared = self.unshared.without(batches);
+        }
+        (self.reshared, self.derived.reshared) = (at, at);
+        self.shelves.iter_mut().for_each(|shelf| shelf.bereft = at);
+    }
+
     /// Notes who holds new sharings. Nobody does, of a batch that another committee has saved.
     pub(crate) fn set_holders(&mut self, batches: &Ranges, holders: Seats) {
         let mark = |missing: &mut Ranges, held| match held {

@@ -224,6 +224,10 @@ impl DerivedHoldings {
         self.holders.get(&batch).copied().unwrap_or_default()
     }
 
+    pub(crate) fn set_holders(&mut self, batch: Derived, holders: Seats) {
+        self.holders.extend((!holders.is_empty()).then_some((batch.number(), holders)));
+    }
+
     /// Those whose holders pass a test.
     pub fn held_by(&self, test: impl Fn(Seats) -> bool) -> Ranges {
         self.holders.iter().filter(|(_, holders)| test(**holders)).map(|(&number, _)| number).collect()
@@ -399,11 +403,15 @@ impl Partition {
         Ok(signers)
     }
 
-    /// Whether a committee may be asked for some batches: the log has saved them, or it has had them if they are derived.
+    /// Whether a committee may be asked for some batches: the log has saved them, or it has had them if they are derived. An heir
+    /// may have the key table.
     pub fn has_batches(&self, tenure: u64, batches: &Ranges) -> bool {
         let batches = &self.retired.stood_for(batches);
+        let is_table = |batch| self.archive.table().is_some_and(|table| table.number() == batch);
+        let has =
+            |it: &Custody, batch| it.derived.holders.contains_key(&batch) || (it.origin.is_some() && is_table(batch));
         self.custody(tenure).is_some_and(|custody| match Derived::are(batches) {
-            true => batches.iter().all(|batch| custody.derived.holders.contains_key(&batch)),
+            true => batches.iter().all(|batch| has(custody, batch)),
             false => batches.is_tidy_below(self.extent.batches),
         })
     }

@@ -75,7 +75,9 @@ impl Signed<Withdrawal> {
         check_withdrawal(state, now, (driver, enrolment), (receipt.record.position..=*through, *made_ms))?;
         if !matches!(&receipt.record.event, Event::Saved { batch, .. } if is_its(batch)) {
             return Err(Rejection::Malformed);
-        } else if !receipt.holds(&state.partition_of(&driver)?.history, *batch) {
+        }
+        let partition = state.partition_of(&driver)?;
+        if !receipt.holds(&partition.history, *batch) || Some(receipt.record.position) <= partition.keyed_until() {
             return Err(Rejection::Outdated);
         }
         enrolment.verify(network).and_then(|()| self.verify(network))
@@ -83,11 +85,17 @@ impl Signed<Withdrawal> {
 }
 
 impl Signed<ArchivedWithdrawal> {
-    pub(crate) fn check(&self, network: &Network, state: &State, now: Moment) -> Result<(), Rejection> {
+    /// Returns the position of the first upload that it takes back.
+    pub(crate) fn check(&self, network: &Network, state: &State, now: Moment) -> Result<Position, Rejection> {
         let (driver, ArchivedWithdrawal { enrolment, first, through, made_ms, .. }) = (self.signer, &self.statement);
         check_withdrawal(state, now, (driver, enrolment), (*first..=*through, *made_ms))?;
-        self.statement.check_account(state.partition_of(&driver)?.archive())?;
-        enrolment.verify(network).and_then(|()| self.verify(network))
+        let partition = state.partition_of(&driver)?;
+        let first = self.statement.first_keyed(partition.archive())?;
+        // A later upload may share the key of its last, and that key could then never be erased.
+        if Some(*through) < partition.keyed_until() {
+            return Err(Rejection::Outdated);
+        }
+        enrolment.verify(network).and_then(|()| self.verify(network)).map(|()| first)
     }
 }
 
@@ -297,12 +305,6 @@ impl Exclusions {
             (earlier..later).contains(saved.end()) || (earlier < *saved.start() && *saved.start() <= later)
         };
         self.withdrawals(driver).any(|removal| lies_between(&removal.saved))
-    }
-
-    /// How many withdrawals of the drivers in a range begin at or before a position.
-    pub fn withdrawals_from(&self, range: Span, last: Position) -> usize {
-        let reaching = self.all().filter(|(_, it)| it.ground == Ground::Withdrawn && *it.saved.start() <= last);
-        reaching.filter(|(driver, _)| range.covers(driver)).count()
     }
 
     /// The uploads that are erased, by their drivers and positions, each with the first tenure that is given zeros.

@@ -207,7 +207,7 @@ impl Partition {
         let overdue = now.time_ms >= self.succession.stocked_ms.saturating_add(network.parameters().grace_ms);
         holders.among(roster.serving(committee)).count() >= committee.quorum()
             && (stride == Stride::Seat || overdue || holders.count() == committee.n())
-            && self.released_by(stride).is_none_or(|old| self.outlasts(old, holders, roster))
+            && self.released_by(stride).is_none_or(|old| self.outlasts(old, holders, roster, now))
             && !self.awaits_derived(network.rules, stride, roster, now)
     }
 

@@ -49,6 +49,13 @@ impl RowGroups {
         self.first += self.groups.drain(..empty).len() as u32;
     }
 
+    /// Gives one that was let go its batches back.
+    pub(crate) fn restore(&mut self, group: u32, sources: Ranges) {
+        self.groups.splice(..0, (group..self.first).map(|_| Ranges::default()));
+        self.first = self.first.min(group);
+        self.groups[(group - self.first) as usize] = sources;
+    }
+
     /// Empties those that meet some batches.
     pub(crate) fn dissolve(&mut self, batches: &Ranges) {
         self.groups.iter_mut().filter(|group| group.meets(batches)).for_each(|group| *group = Ranges::default());

@@ -39,6 +39,11 @@ impl Uploaders {
         }
     }
 
+    /// Follows the retirement of batches that were given up, however large the pool. No job runs on a version from before that loss.
+    pub fn forget_some(&mut self, places: &BTreeSet<u64>) {
+        self.forgotten.extend(places.iter().map(|&place| (place, Position(0))));
+    }
+
     /// Whether a driver had an upload whose record was forgotten by some position.
     pub fn is_forgotten(&self, at: Position, driver: &PublicKey) -> bool {
         !self.forgotten.is_empty() && self.forgotten.get(&Span::locate(driver)).is_some_and(|&since| since <= at)

@@ -135,7 +135,7 @@ calls! {
     FetchDirectory => Option<Vec<u8>>,
     AskOwner => Vec<u8>,
     AskTally => Option<Tally>,
-    RecallArchived => Option<Recollection>,
+    RecallArchived => Option<(Signature, Recollection)>,
     Retire => Option<Signature>,
     Spoil => Option<Signature>,
 }

@@ -39,6 +39,9 @@ pub async fn account(node: &Node, intake: &Intake, seating: &Seating, driver: Pu
         "in_doubt": Vec::from_iter(places.iter().filter(|place| in_doubt.contains(place.0)).map(|place| place.1.0)),
         "revoked": exclusions.is_revoked(&driver),
     });
+    if let Some(position) = partition.keyed_until() {
+        found["keyed"] = position.0.into();
+    }
     if recalled.first > 0 {
         found["archived"] = archived(seating, (&current.state, partition), driver, recalled.first).await?;
     }
@@ -65,7 +68,8 @@ async fn archived(
         "link": account.last_link.to_string(),
         "rows": account.rows,
         "objects": table.map_or(0, |table| table.directory.catalogue.count()),
-        "keys": Vec::from_iter(account.keys.iter().map(|key| key.positions.start().0)),
+        "end": table.map_or(0, |table| table.end()),
+        "first_keyed": account.keys.first().map_or(0, |key| key.positions.start().0),
         "withdrawn": Vec::from_iter(withdrawn),
         "lost": Vec::from_iter(partition.lost.as_slice().iter().map(|batches| [batches.start, batches.end - 1])),
         "in_doubt": partition.in_doubt(state.roster()).meets(&Ranges::from(0..partition.boundary().batches())),

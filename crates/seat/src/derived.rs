@@ -130,9 +130,12 @@ impl Seat {
             let is_apart = |next| !ungrouped.contains(next) || ends.any(|end| (saved.number + 1..=next).contains(&end));
             state.archiving().is_some() && next.is_some_and(is_apart)
         };
+        // Uploads without trips take room in an object too.
+        let mut empty = 0;
         let last = ungrouped.iter().map_while(|number| index.get(number)).find(|saved| {
             rows += saved.rows() as u64;
-            rows >= enough || is_cut_off(saved)
+            empty += state.archiving().map_or(0, |_| index.empty_in(saved.number) as u64);
+            rows.max(empty) >= enough || is_cut_off(saved)
         })?;
         Some(ungrouped.below(last.number + 1))
     }

@@ -114,7 +114,12 @@ impl Index {
 
     /// How many uploads a saved batch has. Each driver's runs lie together, and no batch has two of its uploads.
     pub(super) fn uploads_in(&self, batch: u64) -> usize {
-        self.get(batch).map_or(0, |saved| saved.drivers().count()) + self.empty.get(&batch).unwrap_or(&0)
+        self.get(batch).map_or(0, |saved| saved.drivers().count()) + self.empty_in(batch)
+    }
+
+    /// How many of those have no runs.
+    pub fn empty_in(&self, batch: u64) -> usize {
+        self.empty.get(&batch).copied().unwrap_or(0)
     }
 
     /// How many rows a driver has in the window, padding included.
@@ -215,7 +220,7 @@ impl Index {
         self.derived.tables = partition.archive().kept().map(|table| (table.number(), table.keys)).collect();
         self.derived.groups.clone_from(partition.row_groups());
         self.derived.retired = partition.retired.clone();
-        self.retired_until = partition.boundary().position;
+        self.retired_until = self.retired_until.max(partition.boundary().position);
         self.begin_at(partition.unkept().count());
     }
 

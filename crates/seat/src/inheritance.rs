@@ -116,7 +116,8 @@ impl Seating {
 
     async fn divide(&self, heir: &Arc<Seat>, forebear: Forebear, unread: &mut Ranges) -> Result<(), Error> {
         let Some(estate) = self.estate(heir, forebear.into()).await? else { return Ok(()) };
-        heir.reach_records(Read { start: 0, batches: forebear.batches, resharings: forebear.resharings }).await;
+        heir.reach_records(Read { batches: forebear.batches, resharings: forebear.resharings, ..Read::default() })
+            .await;
         let (seat, store) = (heir.clone(), estate.clone());
         blocking(move || seat.wind_up(&store)).await?;
         heir.inheritance.estate.send_replace(Some(estate.clone()));

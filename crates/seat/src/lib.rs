@@ -21,6 +21,7 @@ mod index;
 mod inheritance;
 mod packs;
 mod papers;
+mod rereading;
 mod saved;
 mod seating;
 mod securing;
@@ -39,7 +40,8 @@ use ledgerline_client::{blocking, lock};
 use ledgerline_committee::{Committee, Keys, Place};
 use ledgerline_disk::Dir;
 use ledgerline_ledger::{
-    Derived, Event, Exclusions, Forebear, History, Kind, Origin, Position, Ranges, Record, Seats, Snapshot, Span,
+    Derived, Event, Exclusions, Forebear, History, Kind, Origin, Partition, Position, Ranges, Record, Seats, Snapshot,
+    Span,
 };
 use ledgerline_messages::saving::Papers;
 use ledgerline_messages::wire;
@@ -77,6 +79,8 @@ const STRIDE: u64 = 2048;
 /// How many records a seat has read, or has to read.
 #[derive(Clone, Copy, Default)]
 struct Read {
+    /// How often the boundary had moved back when its index was begun.
+    reinstatements: u32,
     /// The first batch in its index.
     start: u64,
     batches: u64,
@@ -85,7 +89,9 @@ struct Read {
 
 impl Read {
     fn covers(self, other: Self) -> bool {
-        self.start >= other.start && self.batches >= other.batches && self.resharings >= other.resharings
+        (self.reinstatements, self.start) >= (other.reinstatements, other.start)
+            && self.batches >= other.batches
+            && self.resharings >= other.resharings
     }
 }
 
@@ -151,8 +157,11 @@ impl Seat {
         // A full disk must still serve what it holds. This is tried again each second.
         _ = node.folder().list_new_parts();
         let mut index = Index::new(range);
-        node.replica().current().state.partition(tenure.partition).into_iter().for_each(|it| index.begin_with(it));
-        let settled = watch::Sender::new(Read { start: index.start(), batches: index.end(), resharings: 0 });
+        let current = node.replica().current();
+        current.state.partition(tenure.partition).into_iter().for_each(|it| index.begin_with(it));
+        let reinstatements = current.state.partition(tenure.partition).map_or(0, Partition::reinstatements);
+        let settled =
+            watch::Sender::new(Read { reinstatements, start: index.start(), batches: index.end(), resharings: 0 });
         let index = watch::Sender::new(index);
         let (settling, inheritance, secured, has_deed, recent, doubts) = Default::default();
         let opened_at = node.replica().current().state.position();
@@ -423,6 +432,10 @@ impl Seat {
                 due = self.node.replica().until(news) => due,
                 () = sleep(RETRY), if !is_settled => read,
             };
+            if due.reinstatements > read.reinstatements {
+                is_settled = self.reread().await.unwrap_or(is_settled);
+                continue;
+            }
             // A re-sharing speaks of batches, so it waits until all those of the same state have been read.
             let is_overtaken = |current: &Arc<Snapshot>| (self.unkept_in(current) > read.batches).then_some(());
             let records = tokio::select! {
@@ -434,8 +447,8 @@ impl Seat {
                 true => self.read(History::Custody(partition, number), read.resharings..due.resharings).await,
                 false => Vec::new(),
             };
-            let seat = self.clone();
-            is_settled = blocking(move || seat.take(records, resharings)).await;
+            let (seat, read) = (self.clone(), Read { resharings: read.resharings + resharings.len() as u64, ..read });
+            is_settled = blocking(move || seat.take(read, records.into_iter().chain(resharings).collect())).await;
             self.tidy();
         }
     }
@@ -454,20 +467,16 @@ impl Seat {
         self.node.records(history, start..end.min(start + STRIDE)).await
     }
 
-    /// Returns whether the store is up to date with them.
-    fn take(&self, mut records: Vec<Record>, resharings: Vec<Record>) -> bool {
-        let more = resharings.len() as u64;
-        records.extend(resharings);
-        let is_own = |tenure| tenure == self.tenure.number || self.forebear.is_some_and(|it| it.tenure == tenure);
+    /// Returns whether the store is up to date with them. `read` counts the re-sharings among them already.
+    fn take(&self, read: Read, records: Vec<Record>) -> bool {
         let current = self.node.replica().current();
         let partition = current.state.partition(self.tenure.partition).ok();
         self.index.send_modify(|index| {
             partition.into_iter().for_each(|partition| index.begin_with(partition));
-            records.iter().for_each(|record| index.apply(is_own, record));
+            records.iter().for_each(|record| index.apply(|tenure| self.is_own(tenure), record));
             partition.into_iter().for_each(|partition| index.spend_pages(current.state.position(), partition));
         });
-        let resharings = self.settled.borrow().resharings + more;
-        let read = Read { start: self.index.borrow().start(), batches: self.index.borrow().end(), resharings };
+        let read = Read { start: self.index.borrow().start(), batches: self.index.borrow().end(), ..read };
         let settled = self.settle(lock(&self.settling));
         self.note(Duty::Commit, !matches!(settled, Err(Error::Full | Error::Io(_) | Error::Unavailable(_))));
         let failure = settled.err().filter(|error| !matches!(error, Error::Erased));
@@ -479,6 +488,11 @@ impl Seat {
             self.doubt();
         }
         failure.is_none()
+    }
+
+    /// Whether this committee has held the batches under some tenure.
+    fn is_own(&self, tenure: u64) -> bool {
+        tenure == self.tenure.number || self.forebear.is_some_and(|it| it.tenure == tenure)
     }
 
     /// Whether the disk lacks what this member signed for. The signature may be older than the loss, and reach the log or
@@ -518,7 +532,8 @@ impl Seat {
         let Tenure { partition, number } = self.tenure;
         let count = |history| current.state.history(history).map_or(0, |history| history.count());
         let [batches, resharings] = [History::Partition(partition), History::Custody(partition, number)].map(count);
-        Read { start: self.unkept_in(current), batches, resharings }
+        let reinstatements = current.state.partition(partition).map_or(0, Partition::reinstatements);
+        Read { reinstatements, start: self.unkept_in(current), batches, resharings }
     }
 
     fn unkept_in(&self, current: &Snapshot) -> u64 {

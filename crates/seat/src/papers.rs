@@ -128,7 +128,8 @@ impl Seat {
         }
         let batches = self.retired().stood_for(&(id.sequence..id.sequence + 1).into());
         if Derived::are(&batches) {
-            return Some(false);
+            let bequeathed = self.table(id.sequence).filter(|_| self.origin.is_some());
+            return bequeathed.map_or(Some(false), |table| self.has_directory_of(store, id, &table));
         }
         let current = self.node.replica().current();
         let custody = current.state.partition(self.tenure.partition).ok().and_then(|it| it.custody(self.tenure.number));

@@ -22,18 +22,22 @@ use crate::{blocking, lock};
 const RETRY: Backoff = Backoff::from_millis(1000, 60_000);
 
 impl Seat {
-    /// Has an heir hold the table that retired batches stand on, if it has a later one.
+    /// Has an heir hold the table that retired batches stand on and the last that was confirmed, if it has a later one.
     pub(super) async fn supersede(self: Arc<Self>) {
-        let standing = |now: &Arc<Snapshot>| now.state.partition(self.tenure.partition).ok()?.standing_table().cloned();
-        let (replica, mut done) = (self.node.replica(), None);
+        let (replica, mut done) = (self.node.replica(), Vec::new());
         while self.origin.is_some() {
-            let table = replica.until(|now| standing(now).filter(|table| Some(table) != done.as_ref())).await;
+            let next = |now: &Arc<Snapshot>| {
+                let partition = now.state.partition(self.tenure.partition).ok()?;
+                let mut tables = partition.standing_table().into_iter().chain(partition.archive().table());
+                tables.find(|table| !done.contains(&table.generation)).cloned()
+            };
+            let table = replica.until(next).await;
             let mut pause = RETRY;
             while self.take_out(&table).await.is_none() {
                 tracing::warn!(tenure = ?self.tenure, "cannot yet take the log's key table out of a later one");
                 pause.wait().await;
             }
-            done = Some(table);
+            done.push(table.generation);
         }
     }
 

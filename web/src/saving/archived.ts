@@ -1,6 +1,7 @@
 // Recalling the uploads that are retired into the archive: crates/client/src/saving/archived.rs.
 //
-// One member reads them from the objects. They are believed only if they add up to the running hash for which the committee testifies.
+// One member reads them from the objects. They are believed if they add up to the running hash for which the committee testifies.
+// Once some are given up the rest never do, and it takes t+1 members who have each signed for the same.
 
 import { randomBytes } from "@noble/hashes/utils.js";
 import type { Member } from "../pool/bulletin.ts";
@@ -8,7 +9,7 @@ import type { Pool } from "../pool/pool.ts";
 import { Trouble, type Watch } from "../pool/trouble.ts";
 import { type Bytes, Reader, hex, join, u8, u64, unhex } from "../sharing/borsh.ts";
 import { digest } from "../sharing/digest.ts";
-import { sign } from "../sharing/keys.ts";
+import { sign, signed } from "../sharing/keys.ts";
 import { type Archived, type Checkpoint, type Driver, type Saved, NO_CHECKPOINT } from "./driver.ts";
 import { TAG_BYTES } from "./tag.ts";
 
@@ -24,8 +25,11 @@ export const isKeptIn = ({ withdrawn, lost }: Archived, { position, batch }: Sav
 /** One member's try, as far as it has come. */
 interface Reading {
   member: string;
+  from: Checkpoint;
   sum: Checkpoint;
   after: number;
+  /** Whether it has given all that it can. */
+  isDone: boolean;
   leftMs: number;
   uploads: Map<number, Saved>;
   tagBytes: number;
@@ -35,6 +39,8 @@ interface Reading {
 export class Recollection {
   private readings: Reading[] = [];
   private rounds = 0;
+  /** Who has given uploads that add up to each hash. */
+  private readonly witnesses = new Map<string, Set<string>>();
 
   constructor(
     private readonly pool: Pool,
@@ -47,28 +53,53 @@ export class Recollection {
     if (this.readings.length === 0) this.readings = this.plan(members);
     for (; this.readings.length > 0; this.readings.shift()) {
       const [reading] = this.readings;
-      while (reading.sum.hash !== this.account.hash && reading.leftMs > 0 && (await this.readOn(reading))) {
+      while (!reading.isDone && reading.leftMs > 0 && (await this.readOn(reading))) {
         watch.signal.throwIfAborted();
         watch.heldUp();
       }
-      if (reading.sum.hash !== this.account.hash) continue;
-      const known = this.driver.uploads.length;
-      return Array.from({ length: this.account.count - known }, (_, at) => reading.uploads.get(known + at) ?? BLANK);
+      if (reading.sum.hash !== this.account.hash) {
+        if (!this.isAgreed(reading, members)) continue;
+        // Nothing but the running hash bears a checkpoint out.
+        if (reading.from.count > 0) break;
+      }
+      const [known, { count, link }] = [this.driver.uploads.length, this.account];
+      const blank = (sequence: number) => (sequence === count - 1 ? { ...BLANK, link } : BLANK);
+      return Array.from({ length: count - known }, (_, at) => reading.uploads.get(known + at) ?? blank(known + at));
     }
+    this.readings = [];
     throw new Trouble("waiting");
   }
 
-  /** The running hash changes if an object is made again or given up. Only then is the driver's checkpoint of no use. */
+  private isAgreed({ member, sum, isDone }: Reading, members: Member[]): boolean {
+    if (!isDone || !this.hasGaps()) return false;
+    const agreeing = this.witnesses.get(sum.hash) ?? new Set();
+    this.witnesses.set(sum.hash, agreeing.add(member));
+    return agreeing.size > (members.length - 1) / 3;
+  }
+
+  private hasGaps = () => this.account.lost.some(([first]) => first < this.account.end);
+
+  /** The running hash changes if an object is made again. Only then, or after a gap, is the driver's checkpoint of no use. */
   private plan(members: Member[]): Reading[] {
     const { driver, account } = this;
     const from = this.rounds % 2 === 0 ? driver.checkpoint : NO_CHECKPOINT;
     const leftMs = (PATIENCE_MS + AN_OBJECT_MS * account.objects) * 2 ** this.rounds++;
     const known = driver.uploads.slice(0, from.count).reduce((last, { position }) => Math.max(last, position), 0);
     // Only uploads without trips can lie before the first key, and few drivers begin with one.
-    const starts = [...new Set([Math.max(known, (account.keys[0] ?? 0) - 1), known])];
+    const keyed = Math.max(known, account.first_keyed - 1);
+    const starts = this.hasGaps() || keyed === known ? [keyed] : [keyed, known];
     const order = members.map(({ id }) => [hex(randomBytes(4)), id]).sort();
     return order.flatMap(([, member]) =>
-      starts.map((after) => ({ member, sum: from, after, leftMs, uploads: new Map(), tagBytes: 0 })),
+      starts.map((after) => ({
+        member,
+        from,
+        sum: from,
+        after,
+        isDone: false,
+        leftMs,
+        uploads: new Map(),
+        tagBytes: 0,
+      })),
     );
   }
 
@@ -77,13 +108,16 @@ export class Recollection {
     const { pool, driver, account } = this;
     const [asked, began] = [join(u64(reading.after), u64((await pool.bulletin()).timeMs)), Date.now()];
     const signature = sign(driver.secret, digest("recall of archived uploads", unhex(pool.charter.network), asked));
-    const call = join(asked, driver.pseudonym, signature);
-    const reply = await pool.gateways.call(`members/${reading.member}/recall`, call, (bytes) => bytes);
+    const call = join(asked, driver.pseudonym);
+    const reply = await pool.gateways.call(`members/${reading.member}/recall`, join(call, signature), (bytes) => bytes);
     reading.leftMs -= Date.now() - began;
     try {
       const reader = new Reader(reply);
       if (!reader.flag()) return false;
-      const through = reader.count();
+      const word = hex(reader.bytes(64));
+      const said = digest("recollection of archived uploads", unhex(pool.charter.network), reader.rest);
+      if (!signed(reading.member, said, word) || hex(reader.bytes(call.length)) !== hex(call)) return false;
+      const [through, batches] = [reader.count(), reader.count()];
       for (let left = reader.u32(); left > 0; left--) {
         const { sequence, bytes, upload } = readUpload(reader);
         if (sequence >= account.count) continue;
@@ -95,7 +129,8 @@ export class Recollection {
       }
       const hasMoved = through > reading.after;
       reading.after = through;
-      return hasMoved && reading.sum.count < account.count;
+      reading.isDone = reading.sum.count >= account.count || batches >= account.end;
+      return hasMoved;
     } catch {
       return false;
     }

@@ -37,8 +37,10 @@ export interface Archived extends Checkpoint {
   rows: number;
   /** How many objects a recall may have to read. */
   objects: number;
-  /** The first position under each of its keys. */
-  keys: number[];
+  /** They have the batches below this. */
+  end: number;
+  /** The position of its first upload that has a key, or 0. */
+  first_keyed: number;
   /** Ranges of positions, and of batches. Both are inclusive. */
   withdrawn: [number, number][];
   lost: [number, number][];
@@ -76,8 +78,8 @@ export class Driver {
   /** A position of the era in which members last bore all that out. */
   seen = 0;
   checkpoint = NO_CHECKPOINT;
-  /** What members last said of its archived uploads. */
-  archived?: Archived;
+  /** The position up to which uploads had been given keys for the archive, when members last said. */
+  keyed = 0;
   private readonly tagging: Bytes;
 
   constructor(

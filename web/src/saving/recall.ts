@@ -18,6 +18,7 @@ interface Account {
   in_doubt: number[];
   revoked: boolean;
   archived?: Archived;
+  keyed?: number;
 }
 
 /** Uploads that the work rested on have been withdrawn or lost while it went on. */
@@ -63,7 +64,7 @@ export class Recall {
         // A partition that has lost everything gives the numbers of those that are gone to others.
         if (found.kept.length > uploads.slice(first).filter((upload) => !isGone(upload)).length) throw new Overtaken();
         if (archived && agrees(uploads, archived)) driver.checkpoint = { count: archived.count, hash: archived.hash };
-        [driver.seen, driver.archived] = [position, archived];
+        [driver.seen, driver.keyed] = [position, found.keyed ?? 0];
         const isNews = uploads.length > 0 && before !== [uploads.length, driver.checkpoint.hash].join();
         if (isNews) void driver.shelf?.write({ uploads: [...uploads], checkpoint: driver.checkpoint });
         return { found, testimony };

@@ -7,6 +7,7 @@ import { Refusal, Trouble, type Watch } from "../pool/trouble.ts";
 import { type Bytes, join, u32, u64, unhex } from "../sharing/borsh.ts";
 import { digest } from "../sharing/digest.ts";
 import { sign } from "../sharing/keys.ts";
+import { t } from "../ui/language.ts";
 import { Courier, type Drafted } from "./courier.ts";
 import { Driver, type Remembered, type Saved, type Shelf, hasTrips } from "./driver.ts";
 import { Overtaken } from "./recall.ts";
@@ -15,20 +16,20 @@ import { Overtaken } from "./recall.ts";
  * The page signs the proof unread: of the first upload's batch, or else of the driver's account in the archive. It names that batch
  * or position itself, and the log takes no proof but of that.
  */
-async function post(
-  pool: Pool,
-  { pseudonym, enrolment, secret, uploads, archived }: Driver,
-  first: Saved,
-  last: Saved,
-) {
+async function post(pool: Pool, { pseudonym, enrolment, secret, keyed }: Driver, first: Saved, last: Saved) {
   const bulletin = await pool.sitting();
   const fetch = (path: string, body: Bytes) => pool.gateways.call(path, body, (bytes) => bytes);
-  const key = uploads.indexOf(first) < (archived?.first ?? 0) && archived!.keys.findLast((at) => at <= first.position);
   const batch = join(u32(partitionOf(bulletin, pseudonym).id), u64(first.batch));
-  const [domain, path, beginning] = key
-    ? ["withdrawal of archived uploads", "archived-withdrawals", join(await fetch("accounts", pseudonym), u64(key))]
-    : ["withdrawal", "withdrawals", join(u64(first.batch), await fetch("receipts", batch))];
-  const withdrawal = join(pseudonym, enrolment, beginning, u64(last.position), u64(bulletin.timeMs));
+  const [domain, path, beginning] =
+    first.position <= keyed
+      ? [
+          "withdrawal of archived uploads",
+          "archived-withdrawals",
+          join(await fetch("accounts", pseudonym), u64(first.position)),
+        ]
+      : ["withdrawal", "withdrawals", join(u64(first.batch), await fetch("receipts", batch))];
+  // It must reach as far as any key does, or its own could not be erased.
+  const withdrawal = join(pseudonym, enrolment, beginning, u64(Math.max(last.position, keyed)), u64(bulletin.timeMs));
   const signature = sign(secret, digest(domain, unhex(pool.charter.network), withdrawal));
   await pool.gateways.call(path, join(withdrawal, pseudonym, signature), json);
 }
@@ -70,7 +71,9 @@ export async function withdraw(pool: Pool, watch: Watch, driver: Driver, meant?:
   await pool.persist(watch, async () => {
     const first = firstKept();
     if (!first) return;
-    // Its batch may have been retired meanwhile, and a later try must know.
+    if (known.uploads.some((it) => hasTrips(it) && last!.position < it.position && it.position <= known.keyed))
+      throw new Refusal(t("Later trips of yours are now stored with those. Try again to take them all back."));
+    // Its batch may have been archived meanwhile, and a later try must know.
     await post(pool, known, first, last!).finally(async () => (known = await recall()));
     if (firstKept()) throw new Trouble("waiting");
   });

@@ -16,12 +16,14 @@ use ledgerline_net::Endpoint;
 use tokio::runtime::Runtime;
 use tokio::time::sleep;
 
+use crate::archiving::{await_archived, load_objects};
 use crate::decrees::{FOUNDERS, all_hold, back_up_logs, lag, pass, recover, start};
 use crate::handoffs::{await_no_handoff, names_in};
 use crate::harness::{Cooperative, DEADLINE, eventually, in_time};
 use crate::log::connect;
 use crate::lost_records::batches_for;
 use crate::packs::{PACKING, pack_all, pack_all_but};
+use crate::retiring::{await_destroyed, retiring};
 use crate::trips::{Row, UNGUARDED, totals};
 
 /// Saves some trips with the founders. Returns what puts their logs back to how they are then.
@@ -126,6 +128,36 @@ async fn trips_that_were_split_in_dropped_blocks_and_then_packed_by_one_half_sti
     eventually("each half has been handed over", || tenures(&network).into_iter().min() > drawn);
     decree_from_long_ago(&network, put_back);
     all_count(&network, &rows);
+}
+
+/// The log has confirmed some objects, and has retired so many batches. The dropped blocks retire more, and hand on only a later table.
+fn retire_in_dropped_blocks(retired: usize) {
+    let network = Cooperative::up(&format!("{UNGUARDED} --committee 4 --nodes 4 --council 4 {}", retiring()));
+    let rows = load_objects(&network, retired + 4, 1);
+    await_archived(&network, retired as u64 + 4);
+    await_destroyed(&network, retired as u64);
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let (client, _entered) = (runtime.block_on(connect(&network)), runtime.enter());
+    runtime.block_on(async { pass(&network, &client, &FOUNDERS, all_hold(&client, Position(0)).await).await });
+    let put_back = back_up_logs(&network, FOUNDERS);
+    network.local("add", "4 --no-council").ok();
+    network.local("leave", "0 1 2 3 --shares-only --timeout 180s").ok();
+    load_objects(&network, 2, 2);
+    await_destroyed(&network, retired as u64 + 2);
+    decree_from_long_ago(&network, put_back);
+    all_count(&network, &rows);
+}
+
+#[test]
+#[ignore = "takes six epochs of real time; run by `make check-slow`"]
+fn trips_that_were_retired_in_dropped_blocks_still_count() {
+    retire_in_dropped_blocks(2);
+}
+
+#[test]
+#[ignore = "takes five epochs of real time; run by `make check-slow`"]
+fn so_do_those_of_a_partitions_first_retirement() {
+    retire_in_dropped_blocks(0);
 }
 
 fn of_one_driver(network: &Cooperative, trips: u64, seed: u64) -> Vec<Row> {

@@ -4,8 +4,10 @@ use ledgerline_committee::SigningKey;
 use ledgerline_ledger::Partition;
 
 use crate::archiving::{ARCHIVING, await_partition, load_objects};
+use crate::decrees::{FOUNDERS, OTHERS, apart_with, lose_council, recover, start};
 use crate::harness::Cooperative;
-use crate::trips::{Row, UNGUARDED};
+use crate::lost_records::batches_for;
+use crate::trips::{Row, UNGUARDED, totals};
 
 /// Options for `local up` under which one committee of four soon retires all but its last four batches of [`load_objects`].
 pub fn retiring() -> String {
@@ -29,4 +31,43 @@ pub fn with_retired_rows() -> (Cooperative, Vec<Row>) {
     let rows = load_objects(&network, 6, 1);
     await_destroyed(&network, 2);
     (network, rows)
+}
+
+/// The council is lost at some stage of the first retirement. Every trip must then count, once, and later ones be retired too.
+fn decree_when(what: &str, has_come: fn(&Partition) -> bool) {
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let _entered = runtime.enter();
+    let network = apart_with(&format!("{ARCHIVING} --epoch 40s"));
+    let mut rows = load_objects(&network, 6, 1);
+    await_partition(&network, what, has_come);
+    lose_council(&network);
+    start(&network, &[FOUNDERS, OTHERS].concat());
+    recover(&network, "");
+    assert_eq!(network.totals(), totals(&rows));
+    rows.extend(load_objects(&network, 5, 2));
+    await_destroyed(&network, 7);
+    assert_eq!((network.totals(), batches_for(&network, &rows)), (totals(&rows), 0));
+}
+
+mod a_decree_costs_no_trip_and_archiving_goes_on {
+    use super::decree_when;
+
+    macro_rules! stages {
+        ($($stage:ident: $has_come:expr,)*) => {$(
+            #[test]
+            #[ignore = "takes four epochs of real time; run by `make check-slow`"]
+            fn $stage() {
+                decree_when(stringify!($stage), $has_come);
+            }
+        )*};
+    }
+
+    stages! {
+        keyed: |it| it.archive().kept().next().is_some(),
+        confirmed: |it| it.archive().table().is_some(),
+        settled: |it| it.archive().settled().is_some(),
+        retired: |it| it.archived_rows() > 0,
+        succeeded: |it| it.archived_rows() > 0 && it.outgoing().next().is_some(),
+        destroyed: |it| it.archived_rows() > 0 && !it.has_retired_shares(),
+    }
 }

@@ -67,7 +67,7 @@ impl Courier {
         }
         let check = self.depot.receipts.check(archived.partition, last.record, slot);
         let (taken, account) = tokio::join!(check, archived.account(slot.0));
-        let agrees = account.is_some_and(|(account, _)| {
+        let agrees = account.is_some_and(|account| {
             driver.chain.agrees_with(&account) && account.next_sequence == driver.next_sequence()
         });
         match taken.filter(|it| it.link() == last.link) {

@@ -139,7 +139,7 @@ impl Withdrawing<'_> {
         Ok(())
     }
 
-    /// A withdrawal proves its first upload: by its batch's record, or by the driver's account once that is retired.
+    /// A withdrawal proves its first upload: by its batch's record, or by the driver's account once that has been given a key.
     async fn sign(
         &self,
         partition: &Partition,
@@ -152,16 +152,19 @@ impl Withdrawing<'_> {
         // The client has caught up, and its own clock may be wrong.
         let made_ms = || replica.current().tip.moment.unix_ms();
         let against = || replica.until(|current| current.state.history(history).ok().cloned());
-        let is_retired = replica.until(|_| archived.has_retired(batch).then_some(()));
-        if let Some(mut receipts) = unless(is_retired, client.follower().proofs(history, batch, 1, against)).await {
+        let is_keyed = replica
+            .until(|current| (Some(from) <= current.state.partition(partition.id).ok()?.keyed_until()).then_some(()));
+        if let Some(mut receipts) = unless(is_keyed, client.follower().proofs(history, batch, 1, against)).await {
             let withdrawal =
                 Withdrawal { enrolment, batch, receipt: receipts.swap_remove(0), through, made_ms: made_ms() };
             return Ok(Exclusion::ByDriver(Signed::new(client.network(), &driver.key, withdrawal)));
         }
-        let (Account { keys, .. }, account) = archived.account(driver.pseudonym()).await.ok_or(Rejection::Outdated)?;
-        // Any earlier uploads under that key are lost.
-        let first = keys.iter().find(|key| key.positions.contains(&from)).map_or(from, |key| *key.positions.start());
-        let withdrawal = ArchivedWithdrawal { enrolment, account, first, through, made_ms: made_ms() };
+        let newest = archived.account_in(|partition| partition.archive().kept().next(), driver.pseudonym()).await;
+        let has_it = |account: &Account| account.keys.iter().any(|key| key.positions.contains(&from));
+        let (_, account, _) = newest.filter(|it| has_it(&it.0)).ok_or(Rejection::Outdated)?;
+        // It must reach as far as any key does.
+        let through = replica.current().state.position();
+        let withdrawal = ArchivedWithdrawal { enrolment, account, first: from, through, made_ms: made_ms() };
         Ok(Exclusion::OfArchived(Signed::new(client.network(), &driver.key, withdrawal)))
     }
 

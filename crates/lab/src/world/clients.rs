@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use ledgerline_client::saving::{ContributeError, Courier, Driver};
 use ledgerline_client::{Client, Holdup, Scope, lock};
-use ledgerline_committee::SigningKey;
+use ledgerline_committee::{PublicKey, SigningKey};
 use ledgerline_ledger::{Enrolment, Entry, Position, Role, Signed, Span, Vouch};
 use ledgerline_messages::saving::Refusal;
 use ledgerline_net::Peer;
@@ -175,6 +175,17 @@ impl Clients {
         });
     }
 
+    /// Has a driver without receipts withdraw. It is recorded as a contribution of nothing.
+    pub fn withdraw_nothing(&self, driver: usize) {
+        let (record, index) = (self.record.clone(), lock(&self.record).contributions.len());
+        lock(&record).contributions.push(Contribution { driver, trips: Vec::new(), sent: now(), outcome: None });
+        let (phone, mut driver) = (self.phones[index % PHONES].clone(), self.driver(driver));
+        kernel::spawn(phone.machine, async move {
+            let outcome = phone.parts().1.withdraw(&mut driver).await.map(|_| Position(0));
+            lock(&record).contributions[index].outcome = Some((now(), outcome.map_err(|error| error.to_string())));
+        });
+    }
+
     /// Has a driver ask what a contribution would be waiting for. Only saturated members may all be behind the log.
     pub fn ask_why(&self) {
         let is_saturated = kernel::with(|kernel| kernel.machines[0].crowding > 0);
@@ -196,6 +207,10 @@ impl Clients {
                 lock(&record).blames.push(holdup.to_string());
             }
         });
+    }
+
+    pub fn pseudonym(&self, driver: usize) -> PublicKey {
+        self.driver(driver).pseudonym()
     }
 
     fn driver(&self, number: usize) -> Driver {

@@ -1,4 +1,4 @@
-//! The entries that draft a key table and confirm it. Neither counts during a handoff, so all of a table's new keys are one committee's.
+//! The entries that draft a key table and confirm it. Neither counts while a committee is incoming, so all of a table's new keys are one committee's.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_sharing::Digest;
@@ -89,7 +89,7 @@ impl Partition {
         let draft = draft.cloned().ok_or(Rejection::Outdated)?;
         self.check_confirmation((network, roster), now, attested)?;
         self.archive.setbacks = self.archive.setbacks.saturating_sub(1);
-        match std::mem::take(&mut self.archive.is_first_spoilt) && !self.archive.unretired.is_empty() {
+        match self.archive.flaw.take().is_some() && !self.archive.unretired.is_empty() {
             true => self.archive.unretired[0] = draft.last.clone(),
             false => self.archive.unretired.push(draft.last.clone()),
         }

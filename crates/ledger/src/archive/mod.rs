@@ -7,6 +7,7 @@
 mod catalogue;
 mod directory;
 mod drafting;
+mod reinstating;
 mod restoring;
 mod retiring;
 mod terms;
@@ -19,12 +20,13 @@ use borsh::{BorshDeserialize, BorshSerialize};
 pub use self::catalogue::{Catalogued, Name, Scope, sample_hash};
 pub use self::directory::{Account, DirectoryRoot, KeyRange, Page, Proof, Tagged, link};
 pub use self::drafting::Draft;
+pub(crate) use self::reinstating::Remains;
 pub use self::restoring::Reading;
 pub(crate) use self::restoring::{Allowance, Restoring};
 pub use self::retiring::{Retirable, Retirement, Spoilage};
 pub use self::terms::Archiving;
 pub use self::withdrawing::ArchivedWithdrawal;
-use crate::{Derived, Kind, Partition, Roster, Seats};
+use crate::{Derived, Kind, Partition, Position, Roster, Seats};
 
 /// After so many, an object is one row group.
 const MOST_SETBACKS: u8 = 3;
@@ -63,6 +65,15 @@ impl Table {
     }
 }
 
+/// Why an object is to be made again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Flaw {
+    /// Its owners may only be away, so it can still stand for shares that are lost.
+    Unreadable,
+    /// It differs from its packs, or its key is gone.
+    False,
+}
+
 /// One partition's.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Archive {
@@ -77,8 +88,8 @@ pub struct Archive {
     settled: Option<Arc<Table>>,
     /// The confirmed objects that are not retired, the oldest first.
     pub(crate) unretired: Vec<Catalogued>,
-    /// Whether the first of those is to be made again.
-    pub(crate) is_first_spoilt: bool,
+    /// That of the first of those.
+    pub(crate) flaw: Option<Flaw>,
 }
 
 impl Archive {
@@ -134,12 +145,17 @@ impl Archive {
 
     /// The object that the committee has found unreadable, or unlike its rows. The next draft takes its place, under a new key.
     pub fn spoilt(&self) -> Option<&Catalogued> {
-        self.unretired.first().filter(|_| self.is_first_spoilt)
+        self.unretired.first().filter(|_| self.flaw.is_some())
     }
 
     /// The confirmed objects whose batches are still indexed, the oldest first.
     pub fn unretired(&self) -> &[Catalogued] {
         &self.unretired
+    }
+
+    /// Follows a withdrawal. Keys that are being given out take no account of it, so their table's number is spent.
+    pub(crate) fn void_keying(&mut self) {
+        self.generations += u32::from(self.has_begun && self.draft.is_none());
     }
 }
 
@@ -147,6 +163,12 @@ impl Partition {
     /// Its archive.
     pub fn archive(&self) -> &Archive {
         &self.archive
+    }
+
+    /// The uploads up to this position have been given keys, if any have. No withdrawal may end before it, or begin inside a key.
+    pub fn keyed_until(&self) -> Option<Position> {
+        let newest = self.archive.kept().next()?;
+        self.archive.unretired.last().into_iter().chain([&newest.last]).map(|object| self.position_after(object)).max()
     }
 
     /// Follows a Release. A member signs for one only if the table that the log takes it to hold has read back.
@@ -181,8 +203,23 @@ impl Partition {
 
     /// Whether it has a table that no committee could rescue, and that it can do without.
     pub(crate) fn must_fall_back(&self, roster: &Roster) -> bool {
-        let is_needed = |table: &Table| self.retiring.table == Some(table.batch());
-        self.archive.kept().next().is_some_and(|table| !is_needed(table) && self.is_out_of_reach(table, roster))
+        let newest = self.archive.kept().next();
+        newest.is_some_and(|table| self.is_out_of_reach(table, roster) && !self.is_needed(table, roster))
+    }
+
+    /// Whether retired batches stand on a table, or it alone has some whose shares are beyond rescue. Its holders may come back.
+    fn is_needed(&self, table: &Table, roster: &Roster) -> bool {
+        let earlier = self.archive.settled().filter(|&settled| settled != table).map_or(0, Table::end);
+        let only_its = earlier.max(self.boundary().batches())..table.end();
+        self.retiring.table == Some(table.batch())
+            || (self.archive.table() == Some(table) && self.beyond_rescue(roster).meets(&only_its.into()))
+    }
+
+    /// The table that heirs are to cut out of a later one. Dropped blocks may have retired the batches that only it has.
+    pub fn bequeathed_table(&self, roster: &Roster) -> Option<&Table> {
+        let table = self.archive.table().filter(|table| self.retiring.table != Some(table.batch()))?;
+        let has_heirs = self.custodies().any(|custody| custody.origin.is_some());
+        (has_heirs && self.is_out_of_reach(table, roster) && self.is_needed(table, roster)).then_some(table)
     }
 
     /// Forgets the newest table. The objects that only it had are made again, under new keys.
@@ -195,8 +232,8 @@ impl Partition {
             archive.unretired.retain(|object| object.scope.batches.end <= end);
             // It may have replaced one that the settled table still has.
             let keys = archive.table().map_or(0, |table| table.keys);
-            archive.is_first_spoilt =
-                archive.unretired.first().is_some_and(|it| archive.is_first_spoilt || it.key >= keys);
+            let first = archive.unretired.first();
+            archive.flaw = first.and_then(|it| (it.key >= keys).then_some(Flaw::False).or(archive.flaw));
         }
         self.drop_spent_tables();
     }

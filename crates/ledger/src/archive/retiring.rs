@@ -4,10 +4,12 @@
 //! Jobs that are running have cut those rows already. So while any run, the first word only *announces* the boundary to later
 //! jobs, and a second moves it once the earlier ones have ended.
 
+use std::collections::BTreeSet;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_sharing::Digest;
 
-use super::{Archive, Catalogued, Name, Table};
+use super::{Archive, Catalogued, Flaw, Name, Table};
 use crate::{
     Attested, Boundary, Derived, Handover, Moment, Network, Partition, PartitionId, Position, Ranges, Rejection,
     Roster, Statement,
@@ -27,6 +29,13 @@ pub struct Retirement {
     pub basis: Digest,
     /// Where the window is to begin. The state has no batch's size, and no earlier hash of the history.
     pub boundary: Boundary,
+    /// The [places](crate::Span::locate) of the drivers whose trips before that were given up, which only the records tell.
+    pub bereft: BTreeSet<u64>,
+}
+
+impl Retirement {
+    /// Two answers differ by a newcomer only if all of those drivers send just what was lost, so the state can do without any more.
+    pub const MOST_BEREFT: usize = crate::uploaders::MOST;
 }
 
 impl Statement for Retirement {
@@ -86,11 +95,18 @@ impl Partition {
         self.archive.numbered(self.retiring.table?.number())
     }
 
-    /// The batches in confirmed objects that are not retired, for as long as their table can be had and none is spoilt.
+    /// The batches in confirmed objects that are neither retired nor false, for as long as their table can be had.
     pub(crate) fn restorable(&self, roster: &Roster) -> Ranges {
-        let table = self.archive.table().filter(|table| !self.is_out_of_reach(table, roster));
-        let table = table.filter(|_| self.archive.spoilt().is_none());
-        (self.boundary().batches()..table.map_or(0, Table::end)).into()
+        let mut tables = self.archive.table().into_iter().chain(self.archive.settled());
+        let end = tables.find(|table| !self.is_out_of_reach(table, roster)).map_or(0, Table::end);
+        let first = self.archive.spoilt().filter(|_| self.archive.flaw == Some(Flaw::False));
+        (first.map_or(self.boundary().batches(), |object| object.scope.batches.end)..end).into()
+    }
+
+    /// The spoilt object, if lost shares wait for it, since no later one is retired before it. No handoff could end meanwhile.
+    pub(crate) fn blocking_object(&self, roster: &Roster) -> Option<&Catalogued> {
+        let spoilt = self.archive.spoilt().filter(|_| self.incoming().is_none())?;
+        self.beyond_rescue(roster).meets(&self.restorable(roster)).then_some(spoilt)
     }
 
     /// The batches of which only an object is left: the retired ones, and any whose shares are beyond rescue.
@@ -100,15 +116,18 @@ impl Partition {
         batches
     }
 
-    fn beyond_rescue(&self, roster: &Roster) -> Ranges {
+    pub(super) fn beyond_rescue(&self, roster: &Roster) -> Ranges {
         self.scarce(self.committee.t() + 1, |committee| roster.serving(committee))
     }
 
     /// `None` unless a quorum of the sitting committee holds the table.
     pub fn retirable(&self, roster: &Roster) -> Option<Retirable<'_>> {
-        let objects = Some(self.archive.unretired()).filter(|it| !it.is_empty() && self.archive.spoilt().is_none())?;
+        let objects = Some(self.archive.unretired()).filter(|it| !it.is_empty())?;
         let lost = self.beyond_rescue(roster);
-        let due = match objects.iter().rposition(|it| lost.meets(&it.scope.batches.clone().into())) {
+        let has_lost = |object: &Catalogued| lost.meets(&object.scope.batches.clone().into());
+        // One that cannot be made again is given another chance to be read.
+        self.archive.flaw.is_none_or(|flaw| flaw == Flaw::Unreadable && has_lost(&objects[0])).then_some(())?;
+        let due = match objects.iter().rposition(has_lost) {
             Some(last) => Retirable { table: self.archive.table()?, objects: &objects[..=last], is_forced: true },
             None => {
                 (self.custodies().count() == 1 && self.decreed_after().is_none()).then_some(())?;
@@ -120,6 +139,12 @@ impl Partition {
         };
         let holders = self.holders_of(due.table.number()).among(roster.serving(&self.committee));
         (holders.count() >= self.committee.quorum() && !due.objects.is_empty()).then_some(due)
+    }
+
+    /// The first object that is due, unless it is all that is left of some batch. Its owners may only be away.
+    pub fn spoilable(&self, roster: &Roster) -> Option<&Catalogued> {
+        let first = self.retirable(roster)?.objects.first()?;
+        (!self.beyond_rescue(roster).meets(&first.scope.batches.clone().into())).then_some(first)
     }
 
     /// Commits to a table, to its holders and to the history's last amendment. Any change of those voids a retirement's signatures.
@@ -136,14 +161,15 @@ impl Partition {
         due: Retirable,
         attested: &Attested<Retirement>,
     ) -> Result<(), Rejection> {
-        let Retirement { tenure, made_ms, basis, ref boundary, .. } = attested.statement;
+        let Retirement { tenure, made_ms, basis, ref boundary, ref bereft, .. } = attested.statement;
         let last = due.objects.iter().find(|it| it.scope.batches.end == boundary.batches());
         let is_fresh = now.time_ms <= made_ms.saturating_add(Handover::LIFE_MS);
         let last = last.filter(|_| is_fresh && (tenure, basis) == (self.tenure, self.basis(due.table)));
         let position = self.position_after(last.ok_or(Rejection::Outdated)?);
         let signers = attested.verify(network, &self.committee, self.committee.quorum())?;
         let holders = self.holders_of(due.table.number()).among(roster.serving(&self.committee));
-        let is_within = boundary.extent.each(self.extent, u64::min) == boundary.extent;
+        let is_within =
+            boundary.extent.each(self.extent, u64::min) == boundary.extent && bereft.len() <= Retirement::MOST_BEREFT;
         if !boundary.records.is_well_formed() || !is_within || boundary.position != position {
             Err(Rejection::Malformed)
         } else if holders.among(signers).count() < self.committee.quorum() {
@@ -153,7 +179,7 @@ impl Partition {
         }
     }
 
-    /// Has an object made again. That is never while it is all that is left of some batch: its owners may only be away.
+    /// Has an object made again.
     pub(crate) fn spoil(
         &mut self,
         (network, roster): (&Network, &Roster),
@@ -162,14 +188,14 @@ impl Partition {
     ) -> Result<(), Rejection> {
         let Spoilage { tenure, made_ms, name, differs, .. } = attested.statement;
         let is_current = tenure == self.tenure && now.time_ms <= made_ms.saturating_add(Handover::LIFE_MS);
-        let due = self.retirable(roster).filter(|due| is_current && !due.is_forced && due.objects[0].name == name);
-        let batches = Ranges::from(due.ok_or(Rejection::Outdated)?.objects[0].scope.batches.clone());
+        let object = self.spoilable(roster).filter(|object| is_current && object.name == name);
+        let batches = Ranges::from(object.ok_or(Rejection::Outdated)?.scope.batches.clone());
         attested.verify(network, &self.committee, self.committee.quorum())?;
         let doubted = batches.without(self.retired.batches());
         let groups = self.row_groups.iter().filter(|(_, sources)| differs && sources.meets(&doubted));
         let packs = Vec::from_iter(groups.map(|(group, _)| Derived::pack(group)));
         self.retain_derived(|batch| !packs.contains(&batch));
-        self.archive.is_first_spoilt = true;
+        self.archive.flaw = Some(if differs { Flaw::False } else { Flaw::Unreadable });
         self.drop_draft();
         Ok(())
     }
@@ -182,6 +208,10 @@ impl Partition {
     /// Moves the boundary. The table is the settled one from here on, if it was not.
     pub(crate) fn retire_until(&mut self, (at, now): (Position, Moment), boundary: Boundary, table: &Table) {
         let end = boundary.batches();
+        self.note_remains(end);
+        if self.archive.flaw.take().is_some() {
+            self.drop_draft();
+        }
         self.archive.unretired.retain(|object| object.scope.batches.end > end);
         self.archive.settled = Some(table.clone().into());
         self.retiring.announced.take_if(|(_, announced)| announced.batches() <= end);
@@ -225,7 +255,7 @@ impl Partition {
         let stood = self.retiring.table.is_some() && self.archived_batches().is_empty();
         if self.archive.has_begun && (stood || self.lost.count() == self.extent.batches) {
             self.archive.begin_again(self.unkept().count());
-            (self.retiring.table, self.retiring.announced) = (None, None);
+            (self.retiring.table, self.retiring.announced, self.retiring.remains) = (None, None, None);
             self.drop_spent_tables();
         }
         stood

@@ -2,10 +2,11 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{Archive, KeyRange, Proof};
+use super::{Archive, Proof};
 use crate::{Enrolment, Position, Rejection, Statement};
 
-/// Like a [`Withdrawal`](crate::Withdrawal), but the first upload that it takes back is in an object.
+/// Like a [`Withdrawal`](crate::Withdrawal), but the first upload that it takes back has been given a key. It takes back all the
+/// others under that key too, or the key could not be erased.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ArchivedWithdrawal {
     /// Its signer's.
@@ -26,14 +27,10 @@ impl Statement for ArchivedWithdrawal {
 }
 
 impl ArchivedWithdrawal {
-    /// Checks that it takes back some trips of its driver's. The proof goes out of date with its table, and the driver then gets another.
-    pub(crate) fn check_account(&self, archive: &Archive) -> Result<(), Rejection> {
-        let Self { enrolment, account, first, through, .. } = self;
-        let account = archive.tables().find_map(|table| account.account(&table.directory, &enrolment.driver));
-        // Only the ends of a key's range are known to be uploads.
-        let begins_in = |KeyRange { positions, .. }: &KeyRange| {
-            positions.contains(first) && (positions.start() == first || positions.end() <= through)
-        };
-        account.ok_or(Rejection::Outdated)?.keys.iter().any(begins_in).then_some(()).ok_or(Rejection::Malformed)
+    /// The first position under the key that it begins with. The proof goes out of date with its table, and the driver then gets another.
+    pub(crate) fn first_keyed(&self, archive: &Archive) -> Result<Position, Rejection> {
+        let account = archive.kept().find_map(|table| self.account.account(&table.directory, &self.enrolment.driver));
+        let key = account.ok_or(Rejection::Outdated)?.keys.into_iter().find(|key| key.positions.contains(&self.first));
+        key.map(|key| *key.positions.start()).ok_or(Rejection::Malformed)
     }
 }

@@ -70,7 +70,8 @@ impl State {
     /// An heir may have a later table than the log's.
     pub fn may_draft(&self, partition: &Partition) -> bool {
         let archive = partition.archive();
-        archive.has_begun() && archive.draft().is_none() && partition.custodies().count() == 1 && !self.seeks_heirs()
+        let is_at_rest = partition.custodies().count() == 1 || partition.blocking_object(self.roster()).is_some();
+        archive.has_begun() && archive.draft().is_none() && is_at_rest && !self.seeks_heirs()
     }
 
     pub(super) fn draft(&mut self, network: &Network, now: Moment, it: &Draft) -> Result<Filing, Rejection> {

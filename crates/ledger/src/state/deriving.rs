@@ -19,16 +19,21 @@ impl State {
 
     /// The derived batches that a partition's committee may make now, in order: the packs and the columns in demand that no
     /// quorum holds. Unless they archive, members pack only row groups that are [old enough](Self::indexed_rows_of). The last
-    /// of each kind would begin a row group, if there are the rows for one. None is due in a handoff, but for a lost pack.
+    /// of each kind would begin a row group, if there are the rows for one. None is due in a handoff, but for a lost pack, and
+    /// those of an object that lost shares wait for.
     pub fn derived_due(&self, partition: &Partition) -> Vec<Derived> {
         let sets =
             self.extension.demands.keys().copied().filter(|kind| matches!(kind, Kind::Columns(_) | Kind::Figures(_)));
         let kinds = self.wants_packs(partition).then_some(Kind::Pack).into_iter().chain(sets);
-        let kinds = kinds.filter(|_| partition.custodies().count() == 1);
+        let blocking = partition.blocking_object(&self.roster).map(|object| Ranges::from(object.scope.batches.clone()));
+        let kinds = kinds
+            .filter(|&kind| if blocking.is_some() { kind == Kind::Pack } else { partition.custodies().count() == 1 });
+        let can_wait =
+            |group| blocking.as_ref().zip(partition.row_groups().get(group)).is_some_and(|(a, b)| !a.meets(b));
         let is_dissolved = |group: u32| partition.row_groups().get(group).is_some_and(Ranges::is_empty);
         let is_retired = |group| partition.retired.sources(Derived::pack(group).number()).is_some();
         let groups = partition.row_groups().first()..=partition.row_groups().end();
-        let groups = groups.filter(|&it| !is_dissolved(it) && !is_retired(it));
+        let groups = groups.filter(|&it| !is_dissolved(it) && !is_retired(it) && !can_wait(it));
         let mut due = Vec::from_iter(kinds.flat_map(|kind| groups.clone().map(move |index| Derived { kind, index })));
         if !due.is_empty() {
             let held = partition.derived_held(partition.committee.quorum(), &self.roster);

@@ -1,5 +1,6 @@
 //! What exclusions do to the partitions and the jobs.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use ledgerline_committee::PublicKey;
@@ -66,7 +67,7 @@ impl State {
             Exclusion::ByDriver(signed) => {
                 signed.check(network, self, now)?;
                 let saved = signed.statement.first_saved()..=signed.statement.through;
-                Arc::make_mut(&mut self.exclusions).withdraw(now, signed.signer, saved);
+                self.withdraw(now, signed.signer, saved)?;
                 if self.needs_cover(network) {
                     let (withdrawal, cover) = (&signed.statement, Arc::make_mut(&mut self.fourth.cover));
                     let batch = withdrawal.begins_with_trips().then_some(withdrawal.batch);
@@ -75,9 +76,8 @@ impl State {
             }
             // It names no batch, so it is cover only in a partition that has lost none.
             Exclusion::OfArchived(signed) => {
-                signed.check(network, self, now)?;
-                let saved = signed.statement.first..=signed.statement.through;
-                Arc::make_mut(&mut self.exclusions).withdraw(now, signed.signer, saved);
+                let first = signed.check(network, self, now)?;
+                self.withdraw(now, signed.signer, first..=signed.statement.through)?;
             }
             Exclusion::ByGroups(resolved) => {
                 // That comes before the signatures, which may have been a majority then and be none now.
@@ -110,6 +110,12 @@ impl State {
         self.settle(network, now);
         self.recount_contributors(network);
         self.stop_barred_jobs();
+        Ok(())
+    }
+
+    fn withdraw(&mut self, now: Moment, driver: PublicKey, saved: RangeInclusive<Position>) -> Result<(), Rejection> {
+        self.partition_mut(self.partition_of(&driver)?.id)?.archive.void_keying();
+        Arc::make_mut(&mut self.exclusions).withdraw(now, driver, saved);
         Ok(())
     }
 

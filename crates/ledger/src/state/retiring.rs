@@ -28,7 +28,7 @@ impl State {
         now: Moment,
         it: &Attested<Retirement>,
     ) -> Result<(), Rejection> {
-        let Retirement { partition: id, ref boundary, .. } = it.statement;
+        let Retirement { partition: id, ref boundary, ref bereft, .. } = it.statement;
         let partition = self.partition(id)?;
         let due = self.retirement_due(partition).ok_or(Rejection::Outdated)?;
         partition.check_retirement((network, self.roster()), now, due, it)?;
@@ -44,6 +44,7 @@ impl State {
         } else {
             partition.retire_until((at, now), boundary.clone(), &table);
             self.end_salvage(id, &(0..boundary.batches()).into());
+            Arc::make_mut(&mut self.extension.third.uploaders).forget_some(bereft);
         }
         Ok(())
     }
@@ -59,6 +60,11 @@ impl State {
         for partition in &mut self.partitions {
             if let Some(table) = partition.next_to_stand_on(&self.roster).cloned() {
                 Arc::make_mut(partition).stand_on(at, now, &table);
+            }
+            if partition.must_reinstate(&self.roster) {
+                Arc::make_mut(partition).reinstate(at, now);
+            } else if partition.retiring.remains.is_some() && !partition.has_retired_shares() {
+                Arc::make_mut(partition).retiring.remains = None;
             }
         }
     }

@@ -5,8 +5,24 @@
 
 use std::sync::Arc;
 
+use borsh::{BorshDeserialize, BorshSerialize};
+
 use super::{Fourth, Summaries};
 use crate::{Exclusions, Feature, Moment, Network, Partition, Position, Rules};
+
+/// A lasting generation takes weeks to make again. It goes if it has not subtracted a withdrawal in half a week, and so many handoffs,
+/// which an outage does not bring. One that took effect just after the last was noted waits twice as long.
+const LONGEST_ARREARS_MS: u64 = 84 * 3_600_000;
+const MOST_HANDOFFS: u64 = 4;
+
+/// The withdrawals that a draw has found the summary to count still.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct Arrears {
+    /// The position at which the last of them took effect.
+    effective: Position,
+    /// The time of that draw, and the partition's handoffs until then.
+    since: (u64, u64),
+}
 
 impl Partition {
     /// Whether no generation counts the uploads of an exclusion that took effect at some position.
@@ -14,12 +30,20 @@ impl Partition {
         self.summaries.whole().all(|summary| effective <= summary.exclusions)
     }
 
-    /// Comes before a draw's erasures. A summary that can be made again puts them off by one epoch at most, and then goes.
+    /// Comes before a draw's erasures. A summary of the window puts them off by one epoch at most, and a lasting one by a week. Then it goes.
     pub(crate) fn put_off_erasure(&mut self, network: &Network, exclusions: &Exclusions, now: Moment) {
-        if self.has_subtracted(exclusions.last_withdrawn(self.range)) {
+        let effective = exclusions.last_withdrawn(self.range);
+        let earlier = self.summaries.fourth.arrears.take().filter(|it| !self.has_subtracted(it.effective));
+        if self.has_subtracted(effective) {
             return;
         }
-        let Fourth { confirmed, successor, put_off_ms } = &mut self.summaries.fourth;
+        let arrears = earlier.unwrap_or(Arrears { effective, since: (now.time_ms, self.handoffs) });
+        let (since_ms, handoffs) = arrears.since;
+        if now.time_ms.saturating_sub(since_ms) >= LONGEST_ARREARS_MS && self.handoffs >= handoffs + MOST_HANDOFFS {
+            return self.drop_summaries(|summary| summary.exclusions < arrears.effective);
+        }
+        self.summaries.fourth.arrears = Some(arrears);
+        let Fourth { confirmed, successor, put_off_ms, .. } = &mut self.summaries.fourth;
         let due_ms = put_off_ms.get_or_insert(now.time_ms).saturating_add(network.parameters().epoch_ms / 2);
         if confirmed.is_none() && successor.is_none() && now.time_ms > due_ms {
             self.drop_summaries(|_| true);

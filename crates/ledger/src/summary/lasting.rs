@@ -6,7 +6,11 @@
 
 use super::{Fourth, Summary};
 use crate::archive::Table;
-use crate::{Custody, Partition, Ranges, Roster, Seats};
+use crate::{Custody, Moment, Partition, Ranges, Roster, Seats};
+
+/// A Release stops waiting for the summary once so many committees have been drawn in vain, and the last has had so long to get it.
+const MOST_REDRAWS: u32 = 3;
+const LAST_WAIT_MS: u64 = 600_000;
 
 impl Partition {
     /// A lasting generation counts no batch from this one on. Those before it can be restored if their shares are lost.
@@ -94,8 +98,14 @@ impl Partition {
     }
 
     /// Whether some sitting members hold enough of the summary for an old committee to erase its own. Once anything is retired, that is
-    /// the successor, or each confirmed page that the old one could send.
-    pub(crate) fn outlasts(&self, old: &Custody, signers: Seats, roster: &Roster) -> bool {
+    /// the successor, or each confirmed page that the old one could send. Those who are said to hold it may be unable to, and no handoff
+    /// waits for ever for what can be made again.
+    pub(crate) fn outlasts(&self, old: &Custody, signers: Seats, roster: &Roster, now: Moment) -> bool {
+        if self.succession.redraws >= MOST_REDRAWS
+            && now.time_ms.saturating_sub(self.succession.advanced_ms) >= LAST_WAIT_MS
+        {
+            return true;
+        }
         let Some(confirmed) = self.confirmed_summary().filter(|_| self.boundary().batches() > 0) else { return true };
         let (pages, serving) = (confirmed.numbers(), signers.among(roster.serving(&self.committee)));
         let beyond_rescue = pages.without(&old.derived_held(old.committee.t() + 1, roster));

@@ -97,6 +97,8 @@ pub(crate) struct Fourth {
     successor: Option<Summary>,
     /// When a draw first put off an erasure, since the last generation was made.
     put_off_ms: Option<u64>,
+    /// The same for the first that a lasting one has yet to subtract.
+    arrears: Option<erasure::Arrears>,
 }
 
 impl Summaries {
@@ -172,7 +174,7 @@ impl Partition {
     }
 
     pub(crate) fn drop_summaries(&mut self, goes: impl Fn(&Summary) -> bool) {
-        let Summaries { working, confined_to, draft, fourth: Fourth { confirmed, successor, put_off_ms }, .. } =
+        let Summaries { working, confined_to, draft, fourth: Fourth { confirmed, successor, put_off_ms, .. }, .. } =
             &mut self.summaries;
         if working.take_if(|working| goes(working)).is_some() {
             (*confined_to, *put_off_ms) = (None, None);

@@ -1,6 +1,7 @@
 mod lasting;
 mod model;
 mod packs;
+mod rescues;
 mod retirements;
 mod summaries;
 mod tables;

@@ -7,7 +7,7 @@ use crate::resolutions::resolve;
 use crate::schedule::{abort_all, open, reach};
 
 const ALL: &[u8] = &[0, 1, 2, 3];
-const DAY_MS: u64 = 86_400_000;
+pub const DAY_MS: u64 = 86_400_000;
 
 pub fn driver(index: u32) -> PublicKey {
     key("driver", index).public()
@@ -22,7 +22,7 @@ fn receipt(log: &Log, saved: Position) -> (u64, Proved) {
     (index, Proved { record, path: tree.path(index, tree.count()).unwrap() })
 }
 
-fn withdrawal(log: &Log, signer: u32, enrolled: u32, from: Position) -> Entry {
+pub fn withdrawal(log: &Log, signer: u32, enrolled: u32, from: Position) -> Entry {
     let enrolment = Enrolment::new(&log.network, &key("enrolment", 0), driver(enrolled));
     let (batch, receipt) = receipt(log, from);
     let withdrawal = Withdrawal { enrolment, batch, receipt, through: log.state.position(), made_ms: log.now.time_ms };

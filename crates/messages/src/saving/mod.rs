@@ -143,10 +143,19 @@ impl Statement for Recalling {
 /// The answer, for as many objects as the member has had time for.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Recollection {
+    /// What was asked, and by whom.
+    pub call: (Recalling, PublicKey),
     /// The last position that those have.
     pub through: Position,
-    /// The driver's uploads in them, in order.
+    /// They and the earlier ones have the batches below this.
+    pub batches: u64,
+    /// The driver's uploads in them, in order. Those in an object that has been given up are missing.
     pub uploads: Vec<Tagged>,
+}
+
+/// The member signs it, since a page hears it from a gateway.
+impl Statement for Recollection {
+    const DOMAIN: &'static str = "recollection of archived uploads";
 }
 
 /// A saved upload.

@@ -197,8 +197,10 @@ impl Histories {
             true => Ok(()),
             false => book.trim(&base),
         };
-        // A decree that did without the committee may have dropped a retirement, and the Release after it.
-        if let (Title::Whole(History::Partition(_)), true) = (title, state.seeks_heirs()) {
+        // A decree that did without the committee may have dropped a retirement, and the Release after it. A lost key table undoes one too.
+        if let Title::Whole(History::Partition(id)) = title
+            && (state.seeks_heirs() || state.partition(id).is_ok_and(|it| it.reinstatements() > 0))
+        {
             title.base(state).and_then(|base| self.with_book(title, |book| book.reach_back(base.count())));
         }
         title.base(state).and_then(|base| self.with_book(title, |book| trim(book, base)));

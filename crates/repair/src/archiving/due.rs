@@ -18,8 +18,6 @@ pub(crate) struct TableDue {
     pub batches: Range<u64>,
     /// The same, as its derivation has them.
     pub sources: Ranges,
-    /// Until it has its keys, how many withdrawals could bear on them.
-    withdrawals: usize,
     pub era: Era,
     /// The packs that have its rows.
     pub packs: Ranges,
@@ -30,14 +28,12 @@ impl TableDue {
     pub fn next(seat: &Seat, current: &Snapshot, partition: &Partition) -> Option<Self> {
         let (state, archive) = (&current.state, partition.archive());
         (partition.tenure == seat.tenure.number && state.may_draft(partition)).then_some(())?;
-        let (batches, withdrawals) = match archive.keyed().map(|it| &it.last).or(archive.spoilt()) {
-            Some(object) => (object.scope.batches.clone(), 0),
+        let batches = match archive.keyed().map(|it| &it.last).or(archive.spoilt()) {
+            Some(object) => object.scope.batches.clone(),
             None => {
                 let (batches, index) = (next_object(seat, current, partition)?, seat.index());
                 let saved_by_ms = current.tip.moment.unix_ms().checked_sub(state.archiving()?.after_ms)?;
-                index.borrow().was_saved_by(batches.end - 1, saved_by_ms).then_some(())?;
-                let last = index.borrow().get(batches.end - 1)?.position;
-                (batches, state.exclusions().withdrawals_from(partition.range, last))
+                index.borrow().was_saved_by(batches.end - 1, saved_by_ms).then_some(batches)?
             }
         };
         let groups = partition.row_groups().iter().filter(|(_, sources)| sources.meets(&batches.clone().into()));
@@ -51,7 +47,6 @@ impl TableDue {
             has_keys: archive.keyed().is_some(),
             sources: batches.clone().into(),
             batches,
-            withdrawals,
             era: state.era(),
             packs,
         })
@@ -62,19 +57,21 @@ impl TableDue {
     }
 }
 
-/// The fewest whole row groups after the last object that have the rows for one, and leave out no batch between them.
+/// The fewest whole row groups after the last object that have the rows for one, or as many empty uploads, and leave out no batch between them.
 fn next_object(seat: &Seat, current: &Snapshot, partition: &Partition) -> Option<Range<u64>> {
     let (start, enough) = (partition.archive().end(), current.state.object_rows(seat.node.network(), partition));
     let later = partition.row_groups().iter().map(|(_, sources)| sources.without(&(0..start).into()));
     let mut groups = Vec::from_iter(later.filter(|sources| !sources.is_empty()));
     groups.sort_by_key(|sources| sources.iter().next());
     let (index, mut taken, mut rows, mut end) = (seat.index(), partition.lost.clone(), 0, start);
+    let mut empty = 0;
     for sources in groups {
         let index = index.borrow();
         rows += sources.iter().map(|number| Some(index.get(number)?.rows() as u64)).sum::<Option<u64>>()?;
+        empty += sources.iter().map(|number| index.empty_in(number) as u64).sum::<u64>();
         end = end.max(sources.as_slice().last()?.end);
         taken.add(&sources);
-        if rows >= enough && Ranges::from(start..end).without(&taken).is_empty() {
+        if rows.max(empty) >= enough && Ranges::from(start..end).without(&taken).is_empty() {
             return Some(start..end);
         }
     }

@@ -7,6 +7,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use ledgerline_ledger::archive::Table;
 use ledgerline_ledger::{Derived, Partition, Ranges, Snapshot, Stride};
 use tokio::time::sleep;
 
@@ -59,7 +60,8 @@ impl Repairer {
             Some(_) => false,
             None => own.holders().contains(me),
         };
-        let wanted = partition.derived_within_reach(roster).without(&own.derived.held_by(|it| it.contains(me)));
+        let mut wanted = partition.derived_within_reach(roster).without(&own.derived.held_by(|it| it.contains(me)));
+        wanted.add(&partition.bequeathed_table(roster).map(Table::number).into_iter().collect());
         // A pack may be all that is left of its sources.
         let is_last_copy = |&batch: &u64| {
             let sources = Derived::numbered(batch).and_then(|it| partition.row_groups().get(it.index));
@@ -84,8 +86,13 @@ impl Repairer {
         if wanted.without(failed).is_empty() {
             *failed = Ranges::default();
         }
-        let wanted = first_set(custody_of(&self.seat, &current).ok_or(Setback::Overtaken)?.0, &wanted.without(failed));
-        let Some(route) = self.route_by_the_log(&current, &wanted, failed, failures > 0).await else {
+        let partition = custody_of(&self.seat, &current).ok_or(Setback::Overtaken)?.0;
+        let wanted = first_set(partition, &wanted.without(failed));
+        let route = match partition.bequeathed_table(current.state.roster()) {
+            Some(table) if wanted.contains(table.number()) => self.salvage(&current, &wanted).await,
+            _ => self.route_by_the_log(&current, &wanted, failed, failures > 0).await,
+        };
+        let Some(route) = route else {
             failed.add(&wanted);
             return Err(Setback::Senders);
         };

@@ -1,7 +1,9 @@
 //! Which objects a committee is to restore next, and what it compares them with.
 
-use ledgerline_ledger::archive::{Catalogued, Retirable, Table};
-use ledgerline_ledger::{Derived, Extent, Partition, Ranges, Snapshot};
+use std::collections::BTreeSet;
+
+use ledgerline_ledger::archive::{Catalogued, Retirable, Retirement, Table};
+use ledgerline_ledger::{Derived, Extent, Partition, Ranges, Snapshot, Span};
 use ledgerline_seat::Seat;
 
 use crate::custody_of;
@@ -54,4 +56,13 @@ fn has_left(seat: &Seat, current: &Snapshot, partition: &Partition, object: &Cat
 /// How much the partition has after an object.
 pub(super) fn after(seat: &Seat, partition: &Partition, object: &Catalogued) -> Extent {
     seat.index().borrow().extent_in(seat.range, object.scope.batches.end..partition.extent.batches)
+}
+
+/// The [bereft](Retirement::bereft) drivers of the window, up to an object's end.
+pub(super) fn bereft(seat: &Seat, partition: &Partition, object: &Catalogued) -> BTreeSet<u64> {
+    let (index, lost) = (seat.index(), partition.lost.below(object.scope.batches.end));
+    let index = index.borrow();
+    let runs = index.saved().filter(|saved| lost.contains(saved.number)).flat_map(|saved| saved.runs.iter());
+    let all = BTreeSet::from_iter(runs.map(|run| Span::locate(&run.0)));
+    all.into_iter().take(Retirement::MOST_BEREFT).collect()
 }

@@ -240,13 +240,14 @@ impl Retirer {
             lower: before.lower + lower,
         };
         let (made_ms, basis) = (current.tip.moment.time_ms, partition.basis(table));
-        Some(Retirement { partition: partition.id, tenure: partition.tenure, made_ms, basis, boundary })
+        let bereft = due::bereft(&self.seat, partition, object);
+        Some(Retirement { partition: partition.id, tenure: partition.tenure, made_ms, basis, boundary, bereft })
     }
 
     /// What this member would say against the first object that is due.
     fn spoilage(&self, current: &Snapshot) -> Option<Spoilage> {
-        let (partition, due) = self.retirable(current).filter(|it| !it.1.is_forced)?;
-        let (name, made_ms) = (due.objects.first()?.name, current.tip.moment.time_ms);
+        let partition = sitting(&self.seat, current)?;
+        let (name, made_ms) = (partition.spoilable(current.state.roster())?.name, current.tip.moment.time_ms);
         let differs = match lock(&self.findings).get(&name)? {
             Finding::Sound(_) => return None,
             finding => matches!(finding, Finding::Different),

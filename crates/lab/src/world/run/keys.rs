@@ -96,7 +96,7 @@ impl Run {
     }
 
     /// Those of every object that the nodes have enough fragments of, whether or not it was ever confirmed.
-    fn listings_on_disk(&self) -> Vec<Listing> {
+    pub(super) fn listings_on_disk(&self) -> Vec<Listing> {
         let slots = self.nodes.council.current().state.slots().clone();
         let (transport, mut names) = (InMemory::default(), BTreeSet::new());
         for folder in self.nodes.all.iter().map(|node| node.path.join("data/fragments")).filter(|it| it.is_dir()) {

@@ -1,10 +1,13 @@
 //! Waiting for objects to be retired, harming what they rest on, and looking for what should be gone.
 
 use std::fs;
+use std::ops::Range;
 use std::path::Path;
 
-use ledgerline_ledger::{Derived, Kind, Partition, Ranges, State, Target};
-use ledgerline_sharing::{Field, Fp};
+use ledgerline_archive::{DiskStore, Store as _};
+use ledgerline_disk::Dir;
+use ledgerline_ledger::{Derived, Partition, Ranges, State, Target};
+use ledgerline_sharing::Fp;
 use ledgerline_store::Store;
 
 use super::Run;
@@ -36,21 +39,54 @@ impl Run {
             RetiringStep::LoseFragments => self.harm_all(|run, node| {
                 run.nodes.edit(node, |data| empty(&data.join("fragments")));
             }),
-            RetiringStep::Alter(kind) => {
-                self.harm_all(|run, node| run.nodes.edit(node, |data| alter_seats(data, kind)))
-            }
-            RetiringStep::GiveUpObject => {
+            // Done at every member, adding one gives a sound sharing of another value.
+            RetiringStep::Alter(kind) => self.rewrite_all(|number, elements| {
+                elements[0] += Fp::new(Derived::numbered(number).is_some_and(|it| it.kind == kind).into());
+                true
+            }),
+            RetiringStep::LoseShares(ref batches) => self.rewrite_all(|number, _| !batches.contains(&number)),
+            RetiringStep::LoseObjects(ref batches) => self.harm_all(|run, node| {
+                run.nodes.edit(node, |data| remove_objects(&data.join("fragments"), batches));
+            }),
+            RetiringStep::GiveUpObjects => self.give_up_objects(Partition::archived_batches)?,
+            RetiringStep::GiveUpSome(ref batches) => self.give_up_objects(|_| batches.clone().into())?,
+            RetiringStep::AwaitBoundary(batch) => self.until(&format!("the window begins at {batch}"), |state| {
+                state.partitions().any(|it| it.boundary().batches() == batch).then_some(())
+            })?,
+            RetiringStep::CheckRemaking => self.check_remaking()?,
+            RetiringStep::CheckBereft(ref bereft) => {
                 let state = &self.nodes.council.current().state;
-                let partition = state.partitions().next().expect("committees have been drawn");
-                let batches = partition.archived_batches();
-                self.give_up_as(
-                    partition,
-                    &batches,
-                    Target::Unreadable { partition: partition.id, batches: batches.clone() },
-                )?;
+                let may_repeat = |&driver: &usize| state.may_repeat(state.position(), &self.clients.pseudonym(driver));
+                let found = Vec::from_iter((0..10).filter(may_repeat));
+                (found == *bereft)
+                    .then_some(())
+                    .ok_or(Violation::Crashed(format!("{found:?} may repeat lost trips")))?;
             }
+            RetiringStep::SendNothing(driver) => self.clients.withdraw_nothing(driver),
         }
         Ok(())
+    }
+
+    fn give_up_objects(&self, batches: impl Fn(&Partition) -> Ranges) -> Result<(), Violation> {
+        let state = &self.nodes.council.current().state;
+        let partition = state.partitions().next().expect("committees have been drawn");
+        let target = Target::Unreadable { partition: partition.id, batches: batches(partition) };
+        self.give_up_as(partition, &batches(partition), target)
+    }
+
+    fn check_remaking(&self) -> Result<(), Violation> {
+        let is_spoilt = |state: &State| state.partitions().any(|it| it.archive().spoilt().is_some());
+        self.until("an object is found spoilt", |state| is_spoilt(state).then_some(()))?;
+        self.until("it is made again", |state| (!is_spoilt(state)).then_some(()))?;
+        let first = self.listings_on_disk().into_iter().filter(|listing| listing.batch == 0);
+        match Vec::from_iter(first.filter_map(|listing| Some(listing.rows?.ciphertext.nonce)))[..] {
+            [one, other] if one != other => Ok(()),
+            _ => Err(Violation::Crashed("two committees did not give an upload two nonces".into())),
+        }
+    }
+
+    fn rewrite_all(&mut self, edit: impl Fn(u64, &mut [Fp]) -> bool) {
+        self.harm_all(|run, node| run.nodes.edit(node, |data| rewrite_seats(data, &edit)));
     }
 
     /// All are down before any starts again.
@@ -104,8 +140,18 @@ fn empty(folder: &Path) {
     }
 }
 
-/// Adds one to the first share of every batch of a kind. Done at every member, that gives a sound sharing of another value.
-fn alter_seats(data: &Path, kind: Kind) {
+fn remove_objects(folder: &Path, batches: &Range<u64>) {
+    let (store, _) = Dir::open(folder).and_then(DiskStore::open).expect("it was not harmed");
+    for slot in Vec::from_iter(store.slots()) {
+        let held = store.names(slot).unwrap_or_default().into_iter().filter_map(|name| store.get(&name, slot).ok()?);
+        for fragment in held.filter(|it| batches.contains(&it.header().scope().batches.start)) {
+            store.remove(&fragment.header().name(), slot, || true).expect("the folder is a scratch one");
+        }
+    }
+}
+
+/// `edit` is given each batch's number and shares, and says whether it stays.
+fn rewrite_seats(data: &Path, edit: impl Fn(u64, &mut [Fp]) -> bool) {
     for seat in fs::read_dir(data.join("seats")).into_iter().flatten().flatten() {
         let (old, new) = (seat.path().join("shares"), data.join("altered"));
         let [from, to] = [&old, &new].map(|folder| Store::open(folder).expect("a store opens"));
@@ -113,8 +159,8 @@ fn alter_seats(data: &Path, kind: Kind) {
             let snapshot = from.snapshot(&[held.id]).expect("it is held");
             let (mut elements, metadata) =
                 (snapshot.elements().expect("it reads"), snapshot.metadata(0).expect("it reads"));
-            if Derived::numbered(held.id.sequence).is_some_and(|it| it.kind == kind) {
-                elements[0] += Fp::ONE;
+            if !edit(held.id.sequence, &mut elements) {
+                continue;
             }
             let staged = to.stage_together(&[(held.clone(), metadata)], &elements);
             staged.and_then(|()| to.commit(held.id, held.position)).expect("there is room for a copy");

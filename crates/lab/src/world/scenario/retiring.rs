@@ -42,8 +42,22 @@ pub enum RetiringStep {
     LoseFragments,
     /// Likewise with a sharing of other values for every batch of a kind.
     Alter(Holds),
-    /// The groups give up the first object.
-    GiveUpObject,
+    /// The groups give up every retired object.
+    GiveUpObjects,
+    /// Later steps are put off until the window begins with some batch.
+    AwaitBoundary(u64),
+    /// Every node is restarted without its shares of just these batches.
+    LoseShares(Range<u64>),
+    /// Likewise without its fragments of the objects that have these.
+    LoseObjects(Range<u64>),
+    /// The groups give those up.
+    GiveUpSome(Range<u64>),
+    /// The first object must be made again by a later committee, with other nonces.
+    CheckRemaking,
+    /// These drivers and no others of the first ten must be known to have lost trips.
+    CheckBereft(Vec<usize>),
+    /// A driver who has no trips withdraws, which saves an empty upload.
+    SendNothing(usize),
 }
 
 fn step(step: RetiringStep) -> Step {
@@ -97,7 +111,7 @@ impl Scenario {
 
     /// Every node loses or spoils the same thing, on a network that is otherwise calm. Drivers then send all their trips again.
     pub(super) fn archive_losses(seed: u64) -> Self {
-        use RetiringStep::{Alter, Await, Check, Deny, GiveUpObject, Lose, LoseFragments};
+        use RetiringStep::{Alter, Await, Check, Deny, GiveUpObjects, Lose, LoseFragments};
         let mut scenario = Self { partition_rows: PARTITION_ROWS, ..Self::calm(4, vec![WIDE_LINE; 4], SECOND * 60) };
         scenario.archive_ten_drivers();
         let (shares, destroyed) = (0..Derived::SERIES, step(Await(Retired::Destroyed)));
@@ -112,7 +126,7 @@ impl Scenario {
             4 => ([confirmed, step(Lose(vec![shares]))], Step::GiveUp),
             // No trip stands on the summary.
             5 => ([destroyed, step(Lose(vec![all_of(Holds::Summary)]))], step(Check)),
-            6 => ([destroyed, step(LoseFragments)], step(GiveUpObject)),
+            6 => ([destroyed, step(LoseFragments)], step(GiveUpObjects)),
             _ => ([destroyed, step(Lose(vec![all_of(Holds::Table)]))], Step::GiveUp),
         };
         scenario.at(Duration::ZERO, first);
@@ -122,6 +136,62 @@ impl Scenario {
         scenario.at(later, (0..10).flat_map(|driver| send(driver, 1, 7)));
         scenario.at(later, [Step::Ask(Query::Medians), Step::Ask(Query::Totals), Step::Settle]);
         scenario.at(later, [step(Check), Step::Ask(Query::Medians)]);
+        scenario
+    }
+
+    /// Something is lost at every node, and the groups give up no more than they must. Drivers then send all their trips again.
+    pub(super) fn archive_rescues(seed: u64) -> Self {
+        use RetiringStep::*;
+        let mut scenario = Self { partition_rows: PARTITION_ROWS, ..Self::calm(4, vec![WIDE_LINE; 4], SECOND * 60) };
+        // Each of these uploads is an object, and fills the window.
+        let sends = |drivers: &[usize]| Vec::from_iter(drivers.iter().flat_map(|&driver| send(driver, 32, 0)));
+        let steps = |steps: &[RetiringStep]| Vec::from_iter(steps.iter().cloned().map(step));
+        let (lose_tables, second_pack) = (Lose(vec![all_of(Holds::Table)]), Derived::pack(1).number());
+        let lose_second = steps(&[LoseShares(1..2), LoseShares(second_pack..second_pack + 1)]);
+        let (first, then) = match seed % 8 {
+            // The retired shares are still there, with the sitting committee or with the last.
+            0 => (vec![steps(&[Await(Retired::Logged), lose_tables])], vec![]),
+            1 => (vec![steps(&[Await(Retired::Succeeded), lose_tables])], vec![]),
+            // Only those of the last retirement are.
+            2 => {
+                let destroyed = steps(&[AwaitBoundary(2), Await(Retired::Destroyed)]);
+                let lost = steps(&[AwaitBoundary(3), lose_tables, AwaitBoundary(2)]);
+                (vec![destroyed, sends(&[0]), lost], vec![vec![Step::GiveUp]])
+            }
+            // The second object is all that is left of its trips, and the first must be made again.
+            3 => (vec![steps(&[Await(Retired::Settled), LoseObjects(0..1)]), lose_second], vec![]),
+            4 => (
+                vec![steps(&[Await(Retired::Settled), Alter(Holds::Pack)]), lose_second, steps(&[CheckRemaking])],
+                vec![],
+            ),
+            // Objects are lost with a middle upload of driver 0, the last of driver 1, and the first of driver 3.
+            5 => {
+                let lost = steps(&[AwaitBoundary(8), Await(Retired::Destroyed), LoseObjects(3..6)]);
+                let withdrawn = vec![step(GiveUpSome(3..6)), Step::Withdraw(0), Step::Settle];
+                (vec![sends(&[0, 1, 3, 0, 3, 2]), lost], vec![withdrawn])
+            }
+            // A batch that was given up passes behind the boundary.
+            6 => {
+                let retired = steps(&[AwaitBoundary(5), CheckBereft(vec![3])]);
+                (
+                    vec![send(3, 3, 0).into(), steps(&[LoseShares(3..4)])],
+                    vec![vec![Step::GiveUp], sends(&[0, 1]), retired],
+                )
+            }
+            // Uploads without trips fill two objects by themselves.
+            _ => {
+                let empty = (10..74).flat_map(|driver| [step(SendNothing(driver)), Step::Settle]).collect();
+                (vec![empty], vec![sends(&[0]), steps(&[AwaitBoundary(67)])])
+            }
+        };
+        let later = SECOND * 30;
+        scenario.at(Duration::ZERO, sends(&[0, 1, 2]));
+        scenario.at(Duration::ZERO, [Step::Keys(KeyStep::Archive(INDEXED_ROWS, SECOND))]);
+        scenario.at(Duration::ZERO, first.concat());
+        scenario.at(later, then.concat().into_iter().chain([Step::Ask(Query::TipsByDriver), Step::Settle]));
+        scenario.at(later, (0..4).flat_map(|driver| send(driver, 1, usize::MAX)));
+        scenario.at(later, [Step::Ask(Query::Medians), Step::Settle, step(Check), Step::Ask(Query::TipsByDriver)]);
+        scenario.at(later, (seed % 8 == 5).then_some(Step::Keys(KeyStep::Check)));
         scenario
     }
 

@@ -4,7 +4,7 @@ use super::retirements::{retired, ripe};
 use super::summaries::PAGES;
 use super::tables::archiving;
 use super::*;
-use crate::exclusions::{driver, withdraw};
+use crate::exclusions::{DAY_MS, driver, withdraw};
 
 impl Log {
     fn confirmed(&self) -> Summary {
@@ -122,4 +122,33 @@ fn a_top_up_leaves_none_of_its_holders_out_unless_the_signers_pass_that_over() {
     assert_eq!(log.apply(&Entry::Resharing(narrow.clone())), Err(Rejection::HolderLeftOut));
     let passing_over = Resharing { passed_over: Seats::default().with(3), ..narrow.statement };
     log.apply(&Entry::Resharing(log.signed(FIRST, 1, &ALL[..3], passing_over))).unwrap();
+}
+
+#[test]
+fn a_generation_that_is_never_updated_goes_within_a_week_but_not_for_an_outage() {
+    let (mut log, _) = retired();
+    let saved = log.filed.iter().filter(|it| it.history == History::Partition(FIRST)).nth(4).unwrap().record.position;
+    withdraw(&mut log, 4, saved);
+    let is_erased = |log: &Log| log.state.exclusions().is_erased(u64::MAX, &driver(4), saved);
+    log.hand_on();
+    log.wait(30 * DAY_MS);
+    (0..3).for_each(|_| log.hand_on());
+    assert!(!is_erased(&log) && log.first().confirmed_summary().is_some());
+    log.hand_on();
+    assert!(is_erased(&log) && log.first().summary_generations().next().is_none());
+}
+
+/// Its t+1 holders may be t liars and one honest member.
+#[test]
+fn a_release_does_without_it_once_three_more_committees_have_failed_to_get_it() {
+    let (mut log, _) = retired();
+    let page = Ranges::from_iter([log.confirmed().page(3).number()]);
+    let released = [(); 4].map(|()| {
+        log.wait(DAY_MS);
+        log.epoch(0..4);
+        log.carry_but(&page);
+        log.take(Stride::Seat).unwrap();
+        log.take(Stride::Release(1)).is_ok()
+    });
+    assert_eq!((released, log.first().confirmed_summary()), ([false, false, false, true], None));
 }

@@ -1,5 +1,7 @@
 //! Retirements: what they wait for, what then stands for the retired batches, and what a loss or a split does to that.
 
+use std::ops::RangeInclusive;
+
 use ledgerline_ledger::archive::{
     Account, ArchivedWithdrawal, DirectoryRoot, Page, Proof, Retirement, Spoilage, Table,
 };
@@ -11,7 +13,7 @@ use crate::schedule::cancel;
 
 impl Log {
     /// The word of the first partition's committee on the objects that end before some batch. Each batch has eight rows.
-    fn word(&self, end: u64) -> Retirement {
+    pub fn word(&self, end: u64) -> Retirement {
         let (it, mut tree) = (self.first(), Tree::default());
         let records = self.filed.iter().filter(|it| it.history == History::Partition(FIRST));
         records.for_each(|filed| tree.push(filed.record.leaf()));
@@ -19,10 +21,11 @@ impl Log {
         let extent = Extent { batches: end, uploads: end, logbooks: end, rows: 8 * end };
         let lower = Extent { batches: end, ..Extent::default() };
         let boundary = Boundary { records: tree.accumulator(end).unwrap(), position: Position(end), extent, lower };
-        Retirement { partition: FIRST, tenure: it.tenure, made_ms: self.now.time_ms, basis: it.basis(table), boundary }
+        let (made_ms, basis) = (self.now.time_ms, it.basis(table));
+        Retirement { partition: FIRST, tenure: it.tenure, made_ms, basis, boundary, bereft: Default::default() }
     }
 
-    fn retire_on(&mut self, word: Retirement, seats: &[u8]) -> Result<Position, Rejection> {
+    pub fn retire_on(&mut self, word: Retirement, seats: &[u8]) -> Result<Position, Rejection> {
         self.apply(&Entry::Retirement(self.attest(FIRST, seats, word))).inspect(|_| self.wait(1))
     }
 
@@ -31,8 +34,12 @@ impl Log {
     }
 
     fn spoil(&mut self, object: usize, seats: &[u8]) -> Result<Position, Rejection> {
+        self.spoil_as(true, object, seats)
+    }
+
+    pub fn spoil_as(&mut self, differs: bool, object: usize, seats: &[u8]) -> Result<Position, Rejection> {
         let (name, tenure) = (self.first().archive().unretired()[object].name, self.first().tenure);
-        let word = Spoilage { partition: FIRST, tenure, made_ms: self.now.time_ms, name, differs: true };
+        let word = Spoilage { partition: FIRST, tenure, made_ms: self.now.time_ms, name, differs };
         self.apply(&Entry::Spoilage(self.attest(FIRST, seats, word)))
     }
 
@@ -231,6 +238,7 @@ fn a_pack_takes_the_place_of_a_lost_batch_that_is_in_no_object() {
 #[test]
 fn a_lost_table_is_given_up_whole_with_the_summary_and_the_archive_begins_again() {
     let (mut log, _) = retired();
+    log.hand_on();
     lose(&mut log, ALL, (0..2).into());
     let [part, whole] = [0..1, 0..2].map(|batches| lost(&log, 2, batches));
     assert_eq!(exclude(&mut log, part, 3), Err(Rejection::NotLost));
@@ -279,37 +287,80 @@ fn both_halves_of_a_split_stand_on_the_table_and_their_sizes_add_up() {
     }
 }
 
+/// Has a table keyed with one page, and returns what makes withdrawals that show it.
+fn key_with(
+    log: &mut Log,
+    end: u64,
+    accounts: &[(u32, Account)],
+) -> impl Fn(&Log, u32, RangeInclusive<Position>) -> Entry + use<> {
+    let accounts = accounts.iter().map(|(number, account)| (driver(*number), account.clone())).collect();
+    let page = borsh::to_vec(&Page { from: ledgerline_committee::PublicKey([0; 32]), until: None, accounts }).unwrap();
+    let (mut tree, mut table) = (Tree::default(), log.next_table(end));
+    tree.push(Page::leaf(&page));
+    table.last.positions = Position(0)..=log.state.position();
+    table.directory = DirectoryRoot::new(tree.accumulator(1).unwrap(), std::slice::from_ref(&table.last));
+    log.apply(&Entry::Draft(log.draft_of(table, ALL).into())).unwrap();
+    move |log, signer, saved| {
+        let enrolment = Enrolment::new(&log.network, &key("enrolment", 0), driver(signer));
+        let (account, (first, through)) =
+            (Proof { index: 0, page: page.clone(), path: Vec::new() }, saved.into_inner());
+        let withdrawal = ArchivedWithdrawal { enrolment, account, first, through, made_ms: log.now.time_ms };
+        Entry::Exclusion(Exclusion::OfArchived(Signed::new(&log.network, &key("driver", signer), withdrawal)))
+    }
+}
+
+fn one_key_for(uploads: &[Position]) -> Account {
+    let mut account = Account::default();
+    uploads.iter().for_each(|&position| account.add_key(1, position));
+    account
+}
+
 #[test]
 fn a_withdrawal_of_archived_uploads_must_begin_with_trips_that_the_directory_shows() {
-    let mut log = archiving();
+    let (mut log, mut other) = (archiving(), archiving());
     let (first, last) = (log.filed[0].record.position, log.state.position());
-    let mut account = Account::default();
-    account.add_key(1, first);
-    let accounts = [(driver(0), account), (driver(1), Account { next_sequence: 1, ..Account::default() })].into();
-    let page = borsh::to_vec(&Page { from: ledgerline_committee::PublicKey([0; 32]), until: None, accounts }).unwrap();
-    let mut tree = Tree::default();
-    tree.push(Page::leaf(&page));
-    let withdraw = |log: &mut Log, signer: u32, first| {
-        let enrolment = Enrolment::new(&log.network, &key("enrolment", 0), driver(signer));
-        let account = Proof { index: 0, page: page.clone(), path: Vec::new() };
-        let withdrawal = ArchivedWithdrawal { enrolment, account, first, through: last, made_ms: log.now.time_ms };
-        log.apply(&Entry::Exclusion(Exclusion::OfArchived(Signed::new(
-            &log.network,
-            &key("driver", signer),
-            withdrawal,
-        ))))
-    };
-    assert_eq!(withdraw(&mut log, 0, first), Err(Rejection::Outdated), "no table has that page");
-    for _ in 0..2 {
-        let table = log.next_table(2);
-        let directory = DirectoryRoot { pages: tree.accumulator(1).unwrap(), ..table.directory.clone() };
-        log.apply(&Entry::Draft(log.draft_of(Table { directory, ..table }, ALL).into())).unwrap();
-    }
+    let accounts = [(0, one_key_for(&[first])), (1, Account { next_sequence: 1, ..Account::default() })];
+    let withdrawal = key_with(&mut log, 2, &accounts);
+    assert_eq!(other.apply(&withdrawal(&other, 0, first..=last)), Err(Rejection::Outdated), "no table has that page");
     // A driver without trips, one that is not in the archive, and one that would bar earlier versions.
     for (signer, first) in [(1, first), (2, first), (0, Position(first.0 - 1))] {
-        assert_eq!(withdraw(&mut log, signer, first), Err(Rejection::Malformed));
+        assert_eq!(log.apply(&withdrawal(&log, signer, first..=last)), Err(Rejection::Malformed));
     }
-    withdraw(&mut log, 0, first).unwrap();
+    log.apply(&withdrawal(&log, 0, first..=last)).unwrap();
     assert!(is_excluded(&log, 0, first));
-    assert_eq!(withdraw(&mut log, 0, first), Err(Rejection::Repeated));
+    assert_eq!(log.apply(&withdrawal(&log, 0, first..=last)), Err(Rejection::Repeated));
+}
+
+/// Its uploads would be left out of answers, and their ciphertext stay readable for good.
+#[test]
+fn no_withdrawal_takes_only_a_part_of_a_key_however_late_it_is_or_wherever_it_is_cut() {
+    let mut log = archiving();
+    let [first, second] = [(); 2].map(|()| log.save(9..10, ALL));
+    let held_back = crate::exclusions::withdrawal(&log, 9, 9, second);
+    let withdrawal = key_with(&mut log, 7, &[(9, one_key_for(&[first, second]))]);
+    assert_eq!(log.apply(&held_back), Err(Rejection::Outdated));
+    assert_eq!(log.apply(&withdrawal(&log, 9, first..=first)), Err(Rejection::Outdated));
+    log.apply(&withdrawal(&log, 9, second..=second)).unwrap();
+    log.epoch(0..4);
+    assert!(log.state.exclusions().are_erased(1, &driver(9), &(first..=second)));
+}
+
+#[test]
+fn keys_that_were_given_out_before_a_withdrawal_are_not_logged_after_it() {
+    let mut log = archiving();
+    let (saved, signed) = (log.filed[0].record.position, log.draft_of(log.next_table(2), ALL));
+    crate::exclusions::withdraw(&mut log, 0, saved);
+    assert_eq!(log.apply(&Entry::Draft(signed.into())), Err(Rejection::Outdated));
+    log.archive_until(2);
+}
+
+#[test]
+fn drivers_whose_batches_were_given_up_may_repeat_once_those_are_retired() {
+    let (mut log, _) = ripe();
+    let too_many = (0..=Retirement::MOST_BEREFT as u64).collect();
+    assert_eq!(log.retire_on(Retirement { bereft: too_many, ..log.word(2) }, ALL), Err(Rejection::Malformed));
+    let before = log.state.position();
+    log.retire_on(Retirement { bereft: [Span::locate(&driver(1))].into(), ..log.word(2) }, ALL).unwrap();
+    assert_eq!([0, 1].map(|it| log.state.may_repeat(before, &driver(it))), [false, true]);
+    assert!(log.state.survives_encoding());
 }
