@@ -90,6 +90,18 @@ impl Summed {
         Self { sums, left: Left { derived, kept: vectors.collect(), subtotals } }
     }
 
+    /// Has it keep its chunk's own columns too, where no store has those.
+    #[must_use]
+    pub fn with_columns(mut self, columns: Shares) -> Self {
+        self.left.kept.push(columns);
+        self
+    }
+
+    /// Those, if it was given any.
+    pub fn columns(&self) -> Option<&Shares> {
+        self.left.kept.last()
+    }
+
     /// In a piece, its part of its driver's sums. Otherwise there are none.
     pub fn subtotals(&self) -> &Shares {
         &self.left.subtotals

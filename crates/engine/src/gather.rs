@@ -175,7 +175,8 @@ impl ChunkLimit {
     }
 
     /// The tighter of each of two limits on one job.
-    pub(crate) fn min(self, other: Self) -> Self {
+    #[must_use]
+    pub fn min(self, other: Self) -> Self {
         Self {
             rows: self.rows.min(other.rows),
             runs: self.runs.min(other.runs),

@@ -7,8 +7,8 @@ use std::sync::{Arc, OnceLock};
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_query::budget::{FOR_CIRCUITS, metered};
 use ledgerline_query::{
-    Analysis, Class, Expr, Filter, Format, Measure, Op, Outputs, PageKind, Plan, Refusal, Regression, SecondPass,
-    Table, cell_bytes,
+    Analysis, Class, Expr, Filter, Format, Measure, Op, Outputs, PageKind, Plan, Refusal, Regression, Schema,
+    SecondPass, SummaryPage, Table, cell_bytes,
 };
 use ledgerline_sharing::{Digest, Shares};
 
@@ -173,13 +173,15 @@ impl Job {
         let Query { table, terms, guess, .. } = &**self.query.as_ref()?;
         let first = self.round(&Progress::default()).ok()?;
         let has_quantiles = matches!(&first.home, Home::Table(round) if !round.searches.is_empty());
-        (has_quantiles && table.audit.is_none() && self.whole.is_none() && first.lookup().is_some()).then_some(())?;
+        let of_drivers = first.lookup_of_drivers().is_some();
+        (of_drivers || has_quantiles && table.audit.is_none() && self.whole.is_none() && first.lookup().is_some())
+            .then_some(())?;
         let pages = self.format.schema().summary_pages();
         let cents: usize = pages.iter().filter(|it| matches!(it.kind, PageKind::Cents(_))).map(|it| it.width).sum();
-        let reading = Reading::new(self.trips(), table, terms.rows, false);
-        let ceiling = Some(cents as i128);
+        let reading = Reading::new(self.trips(), table, terms.rows, of_drivers);
+        let ceiling = Some(if of_drivers { SummaryPage::MOST_RATE + 1 } else { cents } as i128);
         let query = Query { table: table.clone(), reading, terms: *terms, guess: guess.clone(), ceiling };
-        Some(Self { query: Some(query.into()), ..self.clone() })
+        Some(Self { query: Some(query.into()), on_figures: Arc::default(), ..self.clone() })
     }
 
     /// The same job, whose rows are read in another way.
@@ -244,6 +246,11 @@ impl Job {
             self.rounds(Leading::Scattered).map(|round| round.pass.kept(!round.resumes(), limit, size[0], size[1]));
         let kept = Vec::from_iter(kept);
         check_kept(kept.iter().sum(), kept.len(), limit, size)
+    }
+
+    /// That of its version.
+    pub fn schema(&self) -> &Schema {
+        self.format.schema()
     }
 
     /// The plan, which finishes the outputs.

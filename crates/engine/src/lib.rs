@@ -78,7 +78,9 @@ pub use cost::Cost;
 pub use derived::DerivedCircuit;
 pub use estimate::{Estimate, Link, Pool};
 pub use evaluate::points;
-pub use figures::{FigureCircuit, Figured, Figures, Logbooks, Recent, Running};
+pub use figures::{
+    ChangeCircuit, Changed, Changes, FigureCircuit, Figured, Figures, Logbooks, Recent, Running, Totals,
+};
 pub use gather::{CHUNKS_OF_A_JOB, ChunkLimit, Gathered, Portion};
 pub use job::{Conclusion, ForeignProgress, Job, MAX_ROWS, MAX_SCANNED, Progress, Terms, masks_a_round};
 pub use pack::{PackLimit, are_zeros, memory_to_decrypt, pack};

@@ -126,7 +126,12 @@ impl Counting {
 
     /// All that is counted of a one-hot digit.
     pub fn of_digit(self, digit: &[Wire]) -> Vec<Wire> {
-        let blocks = || digit.chunks(block_of(digit.len()));
+        self.in_blocks(digit, block_of(digit.len()))
+    }
+
+    /// The same, where a block has so many of its values.
+    pub fn in_blocks(self, digit: &[Wire], block: usize) -> Vec<Wire> {
+        let blocks = || digit.chunks(block);
         let by_block = self.above(&Vec::from_iter(blocks().map(|block| block.iter().sum())));
         by_block.into_iter().chain(blocks().flat_map(|block| self.above(block))).collect()
     }

@@ -14,6 +14,7 @@ use crate::descent::{Descent, fraction};
 use crate::enough::{Atoms, Drivers, Tests};
 use crate::groups::{ByCell, Groups};
 use crate::guess::{Window, windows};
+use crate::ladder::Ladder;
 use crate::measures::{Measures, Summand};
 use crate::pass::Pass;
 use crate::probing::{Begun, Counting, Search};
@@ -32,7 +33,7 @@ pub(crate) struct Query {
     pub terms: Terms,
     /// An earlier answer, [near which](crate::guess) its quantiles are sought first.
     pub guess: Option<Cells>,
-    /// A cell with a quantile from here on is [left at its leading digit](crate::Job::within_summary).
+    /// A cell with a quantile from here on, or one that its ladder does not tell, is [left at its leading digit](crate::Job::within_summary).
     pub ceiling: Option<i128>,
 }
 
@@ -115,18 +116,25 @@ impl Query {
 
     /// Whether any quantile lies where its ladder does not tell values apart.
     fn has_missed(&self, cells: &Cells) -> bool {
-        self.reading.measures.iter().enumerate().any(|(measure, read)| match read {
-            Read::Quantile(_, ladder) => {
-                published(&self.table, cells, measure).any(|(_, floor)| !ladder.exact.contains(&floor))
-            }
-            _ => false,
-        })
+        self.ceiling.is_none() && self.floors(cells).any(|(_, floor, ladder)| !ladder.exact.contains(&floor))
     }
 
-    /// The cells that have a quantile at the ceiling or above.
+    /// If it has a ceiling, the cells that have such a quantile, or one at that or above.
     fn beyond(&self, cells: &Cells) -> impl Iterator<Item = u32> {
-        let floors = self.descents().flat_map(|(measure, ..)| published(&self.table, cells, measure));
-        floors.filter(|&(_, floor)| self.ceiling.is_some_and(|ceiling| floor >= ceiling)).map(|(cell, _)| cell as u32)
+        let is_beyond =
+            |floor, ladder: &Ladder| self.ceiling.is_some_and(|it| !(ladder.exact.start..it).contains(&floor));
+        self.floors(cells).filter(move |&(_, floor, ladder)| is_beyond(floor, ladder)).map(|(cell, ..)| cell as u32)
+    }
+
+    /// The cell of each quantile that is opened, its value so far, and its ladder.
+    fn floors(&self, cells: &Cells) -> impl Iterator<Item = (usize, i128, &Ladder)> {
+        let ladders = self.reading.measures.iter().enumerate().filter_map(|(measure, read)| match read {
+            Read::Quantile(_, ladder) => Some((measure, ladder)),
+            _ => None,
+        });
+        ladders.flat_map(|(measure, it)| {
+            published(&self.table, cells, measure).map(move |(cell, floor)| (cell, floor, it))
+        })
     }
 
     /// Whether a later round has a digit to find. `None` if the progress cannot be this table's.
@@ -349,7 +357,10 @@ impl TableRound {
             Some(true) if !has_hit => Conclusion::Next { progress, kept },
             _ if self.query.table.audit.is_some() => {
                 let cells = self.query.table.without_tests(&progress.cells);
-                Conclusion::Done(Outputs::AuditedCells { fat: progress.fat, cells })
+                Conclusion::Done(match progress.beyond.is_empty() {
+                    true => Outputs::AuditedCells { fat: progress.fat, cells },
+                    false => Outputs::AuditedPartlyBeyond { fat: progress.fat, cells, beyond: progress.beyond },
+                })
             }
             _ if progress.beyond.is_empty() => Conclusion::Done(Outputs::Cells(progress.cells)),
             _ => Conclusion::Done(Outputs::PartlyBeyond { cells: progress.cells, beyond: progress.beyond }),

@@ -278,13 +278,23 @@ impl Program for SumChunk {
         };
         let members = cx.members().len();
         tracing::debug!(batches = ?self.cut.batches, members, resumes, "summing a chunk");
+        let figures = match (&self.cut.term, before.as_ref().and_then(|it| it.columns())) {
+            (Term::Changed { change, .. }, Some(kept)) => Some((change, kept.clone())),
+            (Term::Changed { change, is_before, .. }, None) => {
+                Some((change, change.work_out(cx, &self.seat, &ids, *is_before).await?))
+            }
+            _ => None,
+        };
         let source = match self.restored.as_ref().zip(fields) {
+            _ if let Some((change, figures)) = &figures => change.source(&self.seat, figures),
             Some((restored, fields)) => restored.source(cx, (&self.seat, &self.cut), &ids, (fields, resumes)).await?,
             None => Source::open(cx, (&self.seat, &self.cut), &ids, || self.round.reads(resumes)).await?,
         };
         let completed = |chunk: Chunk| chunk.being(self.cut.portion, subtotals).given(&self.round, slices);
         let mut summed = self.sum(cx, (&source, &derived), before, completed).await?;
-        if let Term::Subtracted = self.cut.term {
+        if let Some((_, figures)) = figures {
+            summed = summed.with_columns(figures);
+        } else if let Term::Subtracted = self.cut.term {
             summed.sums = self.round.without_stripes(cx, summed.sums).await?;
         }
         Ok(self.stow(self.round.share(cx, summed).await?))

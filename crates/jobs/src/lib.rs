@@ -37,6 +37,7 @@ mod stock;
 mod stopwatch;
 mod summary;
 mod summing;
+mod totals;
 mod tree;
 mod wariness;
 mod work;

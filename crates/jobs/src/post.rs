@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use ledgerline_committee::{Committee, Place, PublicKey};
-use ledgerline_engine::{ChunkLimit, Lookup, Portion, Summed};
+use ledgerline_engine::{ChunkLimit, Lookup, Portion, Round, Summed};
 use ledgerline_ledger::{Custody, Partition, PartitionId, Snapshot, Summary};
 use ledgerline_query::Rate;
 use ledgerline_seat::archived::Sought;
@@ -25,6 +25,7 @@ use super::restoring::{Restoration, Retired};
 use super::slot::Slot;
 use super::stopwatch::Stopwatch;
 use super::summary::cut_around;
+use super::totals::Differing;
 use super::work::{Leg, Work};
 use crate::lock;
 
@@ -65,8 +66,10 @@ type Limits = (ChunkLimit, Option<ChunkLimit>);
 type Results = Arc<[Arc<Slot<Stowed<Summed>>>]>;
 
 /// The partition's rows in the job's version, once the committee sits.
-type Uncut =
-    dyn Fn(ChunkLimit, Option<(Summary, Arc<Lookup>)>, Option<ReadFigures>, Option<Retired>) -> Rows + Send + Sync;
+type Uncut = dyn Fn(ChunkLimit, Option<Around>, Option<ReadFigures>, Option<Retired>) -> Rows + Send + Sync;
+
+/// A summary and how a round reads it. If that ranks drivers, also how their logbooks differ from the version's.
+type Around = ((Summary, Arc<Lookup>), Option<Differing>);
 
 /// Those rows, cut into chunks.
 pub(super) struct Rows {
@@ -74,15 +77,22 @@ pub(super) struct Rows {
     pub(crate) cuts: Vec<Arc<Cut>>,
     pub(crate) restoration: Option<Arc<Restoration>>,
     name: Digest,
+    /// How many of the first are the same in the job's other rounds though the rest are not, and their name.
+    lasting: (usize, Digest),
 }
 
 impl Post {
-    /// The summary that the job's rounds read in some state, if they can.
-    pub(crate) fn summary(&self, current: &Snapshot) -> Option<Summary> {
+    /// The summary that the job's rounds read in some state, if they can: for its trips, or for its drivers.
+    pub(crate) fn summary(&self, current: &Snapshot, [of_trips, of_drivers]: [bool; 2]) -> Option<Summary> {
         let (partition, began_ms) = (current.state.partition(self.partition).ok()?, self.work.began_ms);
         let can_scan = partition.unshared().is_empty() && partition.boundary_for(began_ms).batches() == 0;
         let is_weary = current.tip.moment.time_ms >= began_ms.saturating_add(SUMMARY_PATIENCE_MS);
-        partition.summary(current.state.roster()).filter(|_| !(can_scan && is_weary)).cloned()
+        let (schema, roster) = (self.work.format.schema(), current.state.roster());
+        let read = (self.work.version.position, partition.boundary_for(began_ms));
+        let with_totals =
+            partition.summary(roster).filter(|it| of_drivers && partition.has_totals_for(schema, it, read));
+        let summary = with_totals.cloned().or_else(|| of_trips.then(|| partition.summary_of_trips(schema, roster))?);
+        summary.filter(|_| !(can_scan && is_weary))
     }
 
     /// The same for the running figures of some rates.
@@ -140,14 +150,23 @@ impl Post {
     pub(crate) async fn rows(&self, leg: &Leg, summary: Option<Summary>, held: HeldFigures) -> Arc<Rows> {
         let uncut = self.uncut.subscribe().wait_for(Option::is_some).await.ok().and_then(|uncut| uncut.clone());
         let ((seat, uncut), round) = (uncut.expect("the post holds the sender"), leg.round.clone());
-        let (limit, lookup, figures) =
-            self.work.compute(move || (round.limit(), round.lookup().cloned(), held.read_by(&round))).await;
+        let has_totals = summary.as_ref().is_some_and(|it| it.has_totals(self.work.format.schema()));
+        let lookup = move |it: &Round| it.lookup().or_else(|| has_totals.then(|| it.lookup_of_drivers())?).cloned();
+        let (limit, lookup, figures) = self.work.compute(move || (round.limit(), lookup(&round), held.read_by(&round))).await;
         let has_its_pages =
             |summary: &Summary| lookup.as_ref().is_some_and(|it| it.pages().all(|page| page < summary.pages));
         let mut summary = summary.filter(|summary| has_its_pages(summary) && self.work.reads_all());
-        let retired = self.retired(&seat, &leg.round, &mut summary).await;
+        let differing = match summary.as_ref().filter(|_| leg.round.lookup().is_none()) {
+            Some(summary) => {
+                let figures = leg.round.figures().expect("only a round that figures serve looks drivers up");
+                Some(self.differing(&seat, summary.clone(), figures.clone()).await)
+            }
+            None => None,
+        };
+        let whole = differing.as_ref().map(|it| it.whole.clone()).unwrap_or_default();
+        let retired = self.retired(&seat, &leg.round, (&mut summary, whole)).await;
         // A driver's retired rows must be summed with the rest.
-        let (around, figures) = (summary.zip(lookup), figures.filter(|_| retired.is_none()));
+        let (around, figures) = (summary.zip(lookup).map(|it| (it, differing)), figures.filter(|_| retired.is_none()));
         if around.is_some() || figures.is_some() {
             seat.reach(&self.work.node.replica().current()).await;
             return Arc::new(self.work.compute(move || uncut(limit, around, figures, retired)).await);
@@ -177,10 +196,11 @@ impl Post {
 
     /// What the round before this one has made of each chunk. That is nothing, if it was cut otherwise.
     pub(crate) fn results_before(&self, rows: &Rows, round: u32) -> Results {
-        lock(&self.results)
-            .entry((round, rows.name))
-            .or_insert_with(|| rows.cuts.iter().map(|_| Slot::new()).collect())
-            .clone()
+        let (mut results, (count, name)) = (lock(&self.results), rows.lasting);
+        let mut of = |name, count| {
+            results.entry((round, name)).or_insert_with(|| (0..count).map(|_| Slot::new()).collect()).clone()
+        };
+        [of(name, count), of(rows.name, rows.cuts.len() - count)].concat().into()
     }
 
     /// Lets go of what the rounds before one have made.
@@ -237,7 +257,15 @@ impl Post {
                             && !exclusions.excludes(position, driver, saved)
                             && sampling.reads(saved, driver)
                     };
-                    let around = around.and_then(|around| {
+                    let mut lasting = 0;
+                    let around = around.and_then(|(around, differing): Around| {
+                        if let Some(it) = differing {
+                            let read = (&version, retired.as_ref());
+                            let mut cuts = it.cut(packs, read, counts, limit);
+                            lasting = cuts.len();
+                            cuts.extend(it.cut_round(packs, (&around, exclusions), read, [&counts, &is_old]));
+                            return Some(cuts);
+                        }
                         let mut cuts = cut_around(packs, &around, (&version, position, below), is_old, limit)?;
                         let beside =
                             |it: &Retired| it.cut_beside((packs, &mut cuts), (&around, exclusions), counts, is_old);
@@ -255,6 +283,7 @@ impl Post {
                         seat: seat.clone(),
                         restoration: retired.map(|it| it.restoration),
                         name: name_of_cuts(&cuts),
+                        lasting: (lasting, Digest::of("lasting chunks", &name_of_cuts(&cuts[..lasting]))),
                         cuts: cuts.into_iter().map(Arc::new).collect(),
                     }
                 }),

@@ -52,7 +52,8 @@ impl Slicing {
                 |rows: Range<usize>| circuit.filter(|_| is_last(rows.end)).map_or(0, |it| it.masks(rows.len()));
             let own = Some(round.masks_of(&cut.runs))
                 .filter(|&it| it > 0 && (is_last(slicing.rows) || round.always_needs_masks()));
-            needs.push(own.unwrap_or(0) + if slicing.count == 0 { to_derive(0..slicing.rows) } else { 0 });
+            let own = own.unwrap_or(0) + if round.resumes() { 0 } else { cut.term.masks() };
+            needs.push(own + if slicing.count == 0 { to_derive(0..slicing.rows) } else { 0 });
             needs.extend((0..slicing.count).map(|slice| to_derive(slicing.rows_of(slice))));
             slicings.push(slicing);
             left -= slicing.rows;

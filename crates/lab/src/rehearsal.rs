@@ -4,6 +4,7 @@
 mod figures;
 mod source;
 mod summary;
+mod totals;
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;

@@ -49,6 +49,9 @@ pub enum Outputs {
         /// Those: they have a quantile that the summary has only a range for.
         beyond: BTreeSet<u32>,
     },
+    /// The same, if it was audited. Its first fields are those of [`Self::AuditedCells`].
+    #[allow(missing_docs)]
+    AuditedPartlyBeyond { fat: Vec<bool>, cells: Vec<Option<Vec<Option<i128>>>>, beyond: BTreeSet<u32> },
 }
 
 /// A finished job. As JSON it is the fields of the `done` event.

@@ -282,7 +282,12 @@ impl Plan {
                 table.finish(cells, &self.units, self.finishing.is_full).map(Answer::Rows)
             }
             (Analysis::Table(table), Outputs::PartlyBeyond { cells, beyond }) => {
-                table.finish_without((cells, beyond), &self.units, self.finishing.is_full).map(Answer::Rows)
+                let finish = |cells: &[_]| table.finish(cells, &self.units, self.finishing.is_full);
+                table.finish_without((cells, beyond), finish).map(Answer::Rows)
+            }
+            (Analysis::Table(table), Outputs::AuditedPartlyBeyond { cells, beyond, .. }) => {
+                let finish = |cells: &[_]| table.rows(cells, &self.units, self.finishing.is_full);
+                Ok(Answer::Rows(Rows { audited: true, ..table.finish_without((cells, beyond), finish)? }))
             }
             (Analysis::Regression(regression), Outputs::CrossProducts(sums)) => {
                 self.fit(regression, (sums, false), None).map(Answer::Fit)

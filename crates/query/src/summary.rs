@@ -1,5 +1,6 @@
 //! What a summary holds: how many trips each city has at each hourly pay, the cross-products of each platform and service, and
-//! the power sums of the drivers of either.
+//! the power sums of the drivers of either. Where trips are archived it goes on with how many drivers each city has at each
+//! [net rate](crate::Rate::Net), and with what that is worked out from: each driver's *totals* in each city.
 //!
 //! It is cut into *pages*, each a small table that is made and stored by itself. Their order and their shapes give stored shares
 //! their meaning. So new pages go last, and an update counts every row into those that its source lacks.
@@ -19,6 +20,12 @@ pub enum PageKind {
     Moments,
     /// A row for each place, and then one for each platform and service. Each column sums a power of the point of each trip's driver.
     Drivers,
+    /// Counts of drivers. There is a row for each place, and a column for each bucket that a search for their rate leads with.
+    LeadingRates,
+    /// The same with a column for each cent. The first such page begins at one cent.
+    Rates(usize),
+    /// A column for each of some drivers. It has its net pay in each place, its seconds online in each, and a mark of whose it is.
+    Totals(usize),
 }
 
 /// One page of a summary.
@@ -42,6 +49,11 @@ impl SummaryPage {
 
     /// How many powers are kept, which tells whether there are up to 20 drivers.
     pub const POWERS: usize = 39;
+
+    /// Drivers are counted by the cent up to this rate.
+    pub const MOST_RATE: usize = 8192;
+    /// The buckets of rates: 19 within the span of a figure, and one on either side.
+    pub const LEADING_RATES: usize = 21;
 
     /// How many elements it has.
     pub fn elements(self) -> usize {
@@ -69,5 +81,25 @@ impl Schema {
             pages.push(SummaryPage { kind: PageKind::Drivers, width: SummaryPage::POWERS, rows: self.places() + rows });
         }
         pages
+    }
+
+    /// The pages that follow those, where trips are archived. With few places they are wider, and fewer.
+    pub fn rate_pages(&self) -> Vec<SummaryPage> {
+        let by_city = |kind, width| SummaryPage { kind, width, rows: self.places() };
+        let width = if self.places() > 128 { 512 } else { 2048 };
+        let by_cent = (0..SummaryPage::MOST_RATE / width).map(|it| by_city(PageKind::Rates(it), width));
+        [by_city(PageKind::LeadingRates, SummaryPage::LEADING_RATES)].into_iter().chain(by_cent).collect()
+    }
+
+    /// The number of the first page of totals. They come last, and there are as many as the drivers take.
+    pub fn first_totals_page(&self) -> usize {
+        self.summary_pages().len() + self.rate_pages().len()
+    }
+
+    /// Any page, if one of totals has so many drivers.
+    pub fn summary_page(&self, number: usize, drivers: usize) -> SummaryPage {
+        let kind = PageKind::Totals(number.saturating_sub(self.first_totals_page()));
+        let totals = SummaryPage { kind, width: drivers, rows: 2 * self.places() + 1 };
+        self.summary_pages().into_iter().chain(self.rate_pages()).nth(number).unwrap_or(totals)
     }
 }

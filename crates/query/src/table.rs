@@ -209,18 +209,17 @@ impl Table {
         self.rows(&self.without_tests(cells), units, is_full)
     }
 
-    /// The same, with some cells withheld since their quantiles were not found.
-    pub(crate) fn finish_without(
+    /// Finishes some cells, of which some are withheld since their quantiles were not found.
+    pub(crate) fn finish_without<T: Clone>(
         &self,
-        (cells, beyond): (&[Option<Vec<i128>>], &BTreeSet<u32>),
-        units: &[Option<Unit>],
-        is_full: bool,
+        (cells, beyond): (&[Option<T>], &BTreeSet<u32>),
+        finish: impl FnOnce(&[Option<T>]) -> Result<Rows, Refusal>,
     ) -> Result<Rows, Refusal> {
         let mut cells = cells.to_vec();
         for &at in beyond {
             cells.get_mut(at as usize).and_then(Option::take).ok_or(Refusal::ForeignOutputs)?;
         }
-        let rows = self.finish(&cells, units, is_full)?;
+        let rows = finish(&cells)?;
         let keys = |&at: &u32| self.grouping.labels(at as usize).into_iter().map(written).collect();
         Ok(Rows { withheld_beyond: beyond.iter().map(keys).collect(), ..rows })
     }

@@ -26,6 +26,10 @@ impl Drivers {
         self.uploads.get(driver).map(|it| (it.first, &it.batches[..]))
     }
 
+    pub fn all(&self) -> impl Iterator<Item = &PublicKey> {
+        self.uploads.keys()
+    }
+
     pub fn note_blank(&mut self, batch: u64) {
         self.last_blank = Some(batch);
     }

@@ -16,7 +16,7 @@ use super::formers::{Former, Formers};
 use super::saved::{Saved, Taken};
 
 /// A partition's part of a version.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Selection {
     /// Its batches, in order. Those that are lost are missing.
     pub batches: Vec<Saved>,
@@ -99,6 +99,12 @@ impl Index {
     /// The number of the batch that has each of a driver's uploads in the window.
     pub fn uploads_of(&self, driver: &PublicKey) -> &[u64] {
         self.drivers.get(driver).map_or(&[], |(_, batches)| batches)
+    }
+
+    /// Each driver, with the position of its first upload in the window.
+    pub(super) fn first_uploads(&self) -> impl Iterator<Item = (Position, PublicKey)> {
+        let positions = |driver| self.uploads_of(driver).iter().filter_map(|&it| self.get(it)).map(|it| it.position);
+        self.drivers.all().filter_map(move |driver| Some((positions(driver).find(|&it| it > Position(0))?, *driver)))
     }
 
     /// Their sequence numbers, unless it has none.

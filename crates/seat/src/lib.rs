@@ -22,6 +22,7 @@ mod inheritance;
 mod packs;
 mod papers;
 mod rereading;
+mod roll;
 mod saved;
 mod seating;
 mod securing;
@@ -63,6 +64,7 @@ pub use self::directory::Directory;
 pub use self::index::{Index, Selection};
 use self::inheritance::Inheritance;
 pub use self::papers::{Metadata, read as read_papers};
+pub use self::roll::{Columns, Roll};
 pub use self::saved::Saved;
 pub use self::seating::Seating;
 pub use self::stretches::Stretch;
@@ -133,6 +135,7 @@ pub struct Seat {
     has_deed: watch::Sender<bool>,
     recent: papers::Recent,
     directories: table::Indexes,
+    enrolled: roll::Enrolled,
     doubts: Notify,
 }
 
@@ -181,6 +184,7 @@ impl Seat {
             index,
             settled,
             settling,
+            enrolled: Default::default(),
             inheritance,
             opened_at,
             secured,

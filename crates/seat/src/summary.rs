@@ -4,6 +4,7 @@
 
 use ledgerline_committee::PublicKey;
 use ledgerline_ledger::{Exclusions, Position, Ranges, Summary};
+use ledgerline_query::SummaryPage;
 use ledgerline_sharing::Shares;
 use ledgerline_store::{BatchId, Error};
 
@@ -77,10 +78,14 @@ impl Index {
 }
 
 impl Seat {
+    /// What the page with some number in its generation holds.
+    pub fn summary_page(&self, page: usize) -> SummaryPage {
+        self.format.schema().summary_page(page, self.node.network().parameters().drivers_a_page())
+    }
+
     /// A number that is no page's has no elements.
     pub(super) fn shape_of_page(&self, number: u64) -> Shape {
-        let page =
-            Summary::numbered(number).and_then(|(_, page)| self.format.schema().summary_pages().get(page).copied());
+        let page = Summary::numbered(number).map(|(_, page)| self.summary_page(page));
         let (width, rows) = page.map_or((1, 0), |page| (page.width, page.rows));
         Shape { width, cities: 0, rows, logbooks: 0 }
     }

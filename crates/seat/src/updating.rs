@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use ledgerline_ledger::{Boundary, Exclusions, Partition, Position, Ranges, Span, State, Summary, SummaryDue};
+use ledgerline_query::Schema;
 
 use super::archived::Sought;
 use super::{Index, Saved, Seat};
@@ -26,17 +27,26 @@ pub struct NextPage {
     pub packed: Ranges,
     /// Those before this are read from the archive.
     pub boundary: Boundary,
+    /// Whether it goes on with the pages about drivers' rates, if there is room for their totals.
+    pub has_totals: bool,
 }
 
 impl NextPage {
-    fn new(partition: &Partition, from: Option<&Summary>, to: Summary) -> Self {
-        Self { from: from.cloned(), to, packed: partition.packed_for(0), boundary: partition.boundary().clone() }
+    fn new((partition, schema): (&Partition, &Schema), from: Option<&Summary>, to: Summary) -> Self {
+        let has_totals = from.map_or(partition.archive().has_begun(), |from| from.has_totals(schema));
+        Self {
+            from: from.cloned(),
+            to,
+            packed: partition.packed_for(0),
+            boundary: partition.boundary().clone(),
+            has_totals,
+        }
     }
 
     /// What it goes on from, which is nothing if that generation is from before there was such a page.
     pub fn source(&self) -> Summary {
         let empty = || Summary { generation: 0, batches: Ranges::default(), exclusions: Position(0), pages: 0 };
-        self.from.clone().filter(|from| self.to.pages < from.pages).unwrap_or_else(empty)
+        self.from.clone().filter(|from| self.has_totals || self.to.pages < from.pages).unwrap_or_else(empty)
     }
 
     /// The retired uploads that it may have to decrypt, in a partition with some range of drivers.
@@ -61,14 +71,14 @@ struct Planner<'a> {
     exclusions: &'a Exclusions,
     group_rows: usize,
     generation: u32,
-    pages: usize,
+    schema: &'a Schema,
 }
 
 impl Planner<'_> {
     fn page(&self, from: Option<&Summary>, end: u64, exclusions: Position) -> NextPage {
         let batches = Ranges::from(0..end).without(&self.partition.lost);
         let to = Summary { generation: self.generation, batches, exclusions, pages: 0 };
-        NextPage::new(self.partition, from, to)
+        NextPage::new((self.partition, self.schema), from, to)
     }
 
     fn kept(&self, batches: Range<u64>) -> Ranges {
@@ -82,7 +92,8 @@ impl Planner<'_> {
 
     /// Follows the exclusions that have taken effect since a generation, or else gives it the pages that it lacks, or else adds rows.
     fn update(&self, from: Option<&Summary>) -> Option<NextPage> {
-        let completion = || from.filter(|it| it.pages < self.pages).map(|it| self.page(from, it.end(), it.exclusions));
+        let pages = self.schema.summary_pages().len();
+        let completion = || from.filter(|it| it.pages < pages).map(|it| self.page(from, it.end(), it.exclusions));
         from.and_then(|from| self.subtraction(from)).or_else(completion).or_else(|| self.addition(from))
     }
 
@@ -157,11 +168,13 @@ impl Seat {
     pub fn next_page(&self, state: &State, partition: &Partition) -> Option<NextPage> {
         let SummaryDue { from, draft, next: generation } = state.summary_due(self.node.network(), partition)?;
         if let Some(draft) = draft {
-            return Some(NextPage::new(partition, from, draft.clone()));
+            return Some(NextPage::new((partition, self.format.schema()), from, draft.clone()));
         }
         let (index, group_rows) = (&*self.index.borrow(), self.node.network().parameters().row_group_rows() as usize);
-        let pages = self.format.schema().summary_pages().len();
-        let planner = Planner { index, partition, exclusions: state.exclusions(), group_rows, generation, pages };
+        let schema = self.format.schema();
+        let planner = Planner { index, partition, exclusions: state.exclusions(), group_rows, generation, schema };
+        // Drivers' totals must count every row, and there are too many for one update.
+        let from = from.filter(|from| from.has_totals(schema) || !partition.is_before_first_object());
         let lasting = partition.lasting_summary(state.roster());
         let mut updates = [planner.update(from), from.and_then(|working| planner.lasting_update(working, lasting))];
         if lasting.map(|it| it.generation) < from.map(|it| it.generation) {

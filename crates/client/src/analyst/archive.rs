@@ -42,14 +42,16 @@ impl ArchiveRead {
     pub fn of(current: &Snapshot, job: &Job, version: Option<Version>) -> Self {
         let (state, plan) = (&current.state, job.plan());
         let (version, hashes) = (or_latest(state, version), plan.sample());
-        let looks_up = (plan.days(), &hashes) == (Days::ALL, &(0..=u64::MAX)) && !job.scans();
+        let reads_all = (plan.days(), &hashes) == (Days::ALL, &(0..=u64::MAX));
+        let (looks_up, needs_totals) = (reads_all && !job.scans_beside_totals(), job.scans());
         let read = |partition: &Partition| {
             let boundary = partition.boundary_for(u64::MAX);
             let scan = state.scan((partition, boundary), version, (plan.days(), &hashes)).rows;
             // One that is being handed over is waited for.
             let summary = partition.summary(state.roster());
             let beside = summary.map_or(0, |summary| partition.archived_beside(boundary, version, summary));
-            if looks_up { scan.min(beside) } else { scan }
+            let has_totals = |it| partition.has_totals_for(job.schema(), it, (version.position, boundary));
+            if looks_up && (!needs_totals || summary.is_none_or(has_totals)) { scan.min(beside) } else { scan }
         };
         let rows = Vec::from_iter(state.partitions().map(read));
         Self::allowing(current, rows.iter().sum(), rows.into_iter().max().unwrap_or(0))

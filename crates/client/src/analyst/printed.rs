@@ -88,7 +88,7 @@ impl Caveats {
         notes.extend(listed(&Vec::from_iter(&table.withheld_beyond)).map(|names| {
             let names = if names.is_empty() { "the whole answer" } else { &names };
             format!(
-                "Withheld, since a quantile is too high for the summary, and the archive too large to scan: {names}."
+                "Withheld, since a quantile is too high or low for the summary, and the archive too large to scan: {names}."
             )
         }));
         let unranked = listed(&Vec::from_iter(&table.withheld_unranked));

@@ -66,14 +66,10 @@ impl FigureCircuit {
         let own = |sum: usize| Shares::from_iter(wanted.iter().map(|it| read.sums[sum][it.logbook]));
         let returning = Vec::from_iter((0..wanted.len()).filter(|&at| !wanted[at].earlier.is_empty()));
         let both = |sum: usize| {
-            (sum, Shares::concat([own(sum) + &before[sum], returning.iter().map(|&at| before[sum][at]).collect()]))
+            Shares::concat([own(sum) + &before[sum], returning.iter().map(|&at| before[sum][at]).collect()])
         };
-        let rows = wanted.len() + returning.len();
-        let columns = BTreeMap::from([(PRESENT, Shares::constant(Fp::ONE, rows)), both(1), both(2)]);
-        let runs = vec![Run { rows, driver: Digest::default(), is_old: false, saved: 0 }];
         let length = |it: &Figured| it.earlier.iter().chain([&it.logbook]).map(|&at| read.lengths[at]).sum();
-        let division = &self.divisions[usize::from(wanted.iter().map(length).all(Self::is_short))];
-        let (_, made) = division.run(cx, (&Chunk { runs, columns, ..Chunk::default() }).into()).await?;
+        let made = self.divide(cx, [1, 2].map(both), wanted.iter().map(length).all(Self::is_short)).await?;
 
         let after = |column: &Arc<Shares>| Shares::from(&column[..wanted.len()]);
         let before = |column: &Arc<Shares>| {
@@ -84,6 +80,24 @@ impl FigureCircuit {
         let after = [after(&made[0]), own(0)].into_iter().chain(made[1..].iter().map(after));
         let before = [before(&made[0]), Shares::zeros(wanted.len())].into_iter().chain(made[1..].iter().map(before));
         Ok(Shares::concat(after.chain(before)))
+    }
+
+    /// The columns of some figures, but for their trips.
+    pub(super) async fn divide(
+        &self,
+        cx: &mut Context,
+        [pay, seconds]: [Shares; 2],
+        is_short: bool,
+    ) -> Result<Vec<Arc<Shares>>, Halt> {
+        let runs = vec![Run { rows: pay.len(), driver: Digest::default(), is_old: false, saved: 0 }];
+        let columns = BTreeMap::from([(PRESENT, Shares::constant(Fp::ONE, pay.len())), (1, pay), (2, seconds)]);
+        let chunk = Chunk { runs, columns, ..Chunk::default() };
+        Ok(self.divisions[usize::from(is_short)].run(cx, (&chunk).into()).await?.1)
+    }
+
+    /// How many masks that spends on so many, of any drivers.
+    pub(super) fn masks(&self, figures: usize) -> usize {
+        self.divisions[0].circuit.masks(figures)
     }
 }
 

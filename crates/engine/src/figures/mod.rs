@@ -6,7 +6,9 @@
 //!
 //! A figure is read as a trip is: one row, under its logbook's header.
 
+mod changes;
 mod circuit;
+mod counting;
 mod recent;
 mod running;
 
@@ -15,7 +17,9 @@ use std::sync::{Arc, OnceLock};
 
 use ledgerline_query::{Expr, Filter, Grouping, MAX_DRIVER_ROWS, Measure, PRESENT, Rate, Scale, Table};
 
+pub use self::changes::{ChangeCircuit, Changes, Totals};
 pub use self::circuit::FigureCircuit;
+pub use self::counting::Changed;
 pub(crate) use self::recent::Carried;
 pub use self::recent::Recent;
 pub use self::running::{Figured, Logbooks, Running};
@@ -27,7 +31,7 @@ use crate::reading::Reading;
 use crate::round::Home;
 use crate::table::Query;
 use crate::wire::{Source, Wire};
-use crate::{Job, Round};
+use crate::{Job, Lookup, Round};
 
 // A figure that is absent is zero in every column, as padding is. Any other is `PRESENT`, and has these.
 /// How many trips the logbook itself has, or zero in the figure before it.
@@ -49,12 +53,15 @@ pub struct Figures {
     pub round: Arc<Round>,
     jobs: Arc<OnFigures>,
     recent: OnceLock<Recent>,
+    lookup: OnceLock<Option<Arc<Lookup>>>,
 }
 
 /// The jobs that stand in for one.
 pub(crate) struct OnFigures {
     rate: Rate,
     stored: Job,
+    /// The same, but it takes each trip for a figure with one trip. Only its tests mean anything.
+    on_trips: Job,
     /// Only a pool with returning drivers needs it.
     recent: OnceLock<Job>,
 }
@@ -69,7 +76,13 @@ impl Figures {
         let is_alike = round.pass.tallies.places == whole.pass.tallies.places
             && round.sums() == whole.sums()
             && searches.all(|(own, other)| (&own.counts, &own.floors) == (&other.counts, &other.floors));
-        is_alike.then(|| Self { rate: jobs.rate, round: round.into(), jobs, recent: OnceLock::new() })
+        is_alike.then(|| Self {
+            rate: jobs.rate,
+            round: round.into(),
+            jobs,
+            recent: OnceLock::new(),
+            lookup: OnceLock::new(),
+        })
     }
 
     /// How it works out those that are not stored.
@@ -92,7 +105,26 @@ impl Figures {
     }
 }
 
+impl Round {
+    /// How it reads a summary's counts of drivers, if it can. [Changes](ChangeCircuit) then make up the difference from its version.
+    pub fn lookup_of_drivers(&self) -> Option<&Arc<Lookup>> {
+        let figures = self.figures().filter(|figures| figures.rate == Rate::Net)?;
+        let lookup = || Lookup::of_drivers(self, &figures.jobs.on_trips.round(&self.progress).ok()?).map(Arc::new);
+        figures.lookup.get_or_init(lookup).as_ref()
+    }
+}
+
 impl Job {
+    /// Whether it is likely to have a round that reads a summary's counts of drivers.
+    pub fn reads_totals(&self) -> bool {
+        self.reads_figures().contains(&Rate::Net) && self.plausible_rounds().any(|it| it.lookup_of_drivers().is_some())
+    }
+
+    /// Whether it is likely to have a round that not even a summary with those serves.
+    pub fn scans_beside_totals(&self) -> bool {
+        self.plausible_rounds().any(|it| it.lookup().is_none() && it.lookup_of_drivers().is_none())
+    }
+
     /// The rates whose figures it could read.
     pub fn reads_figures(&self) -> Vec<Rate> {
         self.parts().filter_map(|part| Some(part.on_figures()?.rate)).collect()
@@ -115,11 +147,14 @@ impl Job {
         let circuit = || Circuit::on_figures(subject.clone(), rate, ranked.clone().filter(is_stored));
         tests_read_no_rate(table, circuit()).then_some(())?;
 
+        let mut on_trips = circuit();
+        on_trips.is_on_figures = false;
+        let on_trips = reading.on_figures(on_trips, table, terms.rows);
         let reading = reading.on_figures(circuit(), table, terms.rows);
         let circuit = &reading.preparation.circuit;
         (circuit.packs.is_empty() && !circuit.is_too_wide).then_some(())?;
-        let stored = self.with_query(query.read_by(reading));
-        Some(OnFigures { rate, stored, recent: OnceLock::new() })
+        let [stored, on_trips] = [reading, on_trips].map(|reading| self.with_query(query.read_by(reading)));
+        Some(OnFigures { rate, stored, on_trips, recent: OnceLock::new() })
     }
 }
 

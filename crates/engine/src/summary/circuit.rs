@@ -45,7 +45,7 @@ pub struct SummaryRows {
 }
 
 impl SummaryCircuit {
-    /// The page must be one of the format's.
+    /// The page must be one of the format's that are about trips.
     pub fn new(format: &Format, page: SummaryPage) -> Self {
         let index = |attribute| format.column(attribute).index.as_ref().expect("it has pages only by what is indexed");
         let pay = index(Attribute::HourlyPay);
@@ -59,6 +59,7 @@ impl SummaryCircuit {
                 vec![platforms, services, [&[Form::element(PRESENT)], &numbers[..]].concat()]
             }
             PageKind::Drivers => [&keys()[..], &[vec![Form::element(PRESENT)]]].concat(),
+            _ => unreachable!("drivers' rates are worked out from their totals"),
         };
         Self { page, digits, cities: if page.kind == PageKind::Moments { 0 } else { format.schema().places() } }
     }
@@ -66,11 +67,11 @@ impl SummaryCircuit {
     /// The elements that an attempt holds for each row, and for each run.
     fn held(&self) -> [usize; 2] {
         let [gates, by_run] = match self.page.kind {
-            PageKind::Leading => [0, self.page.width],
             PageKind::Cents(_) => [self.digits[1].len(), self.page.width],
             PageKind::Moments => [self.page.rows + SummaryPage::MOMENTS, 1],
             // A product with weights holds its sums for each run.
             PageKind::Drivers => [0, self.page.width + self.page.rows - self.cities],
+            _ => [0, self.page.width],
         };
         let for_a_row = self.digits.iter().map(Vec::len).sum::<usize>() + gates * HELD_FOR_AN_OUTPUT;
         [for_a_row, self.cities + by_run * HELD_FOR_AN_OUTPUT]

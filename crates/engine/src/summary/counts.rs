@@ -32,7 +32,9 @@ pub(super) fn reads(round: &TableRound, schema: &Schema, pages: &[SummaryPage]) 
                 (page, floor % by_cent.width, (floors[1] - floors[0]) as usize)
             }
         };
-        let weights = by_radix.entry(floors.len()).or_insert_with(|| weights(round.query.counting(), floors.len()));
+        let weights = by_radix
+            .entry(floors.len())
+            .or_insert_with(|| Arc::new(weights(round.query.counting(), floors.len(), *block)));
         // A round that finds two narrow digits lays its counts out otherwise.
         (*block == block_of(floors.len())).then_some(())?;
         let (cities, columns) = (among(&cells[*cell], &quantile.among, schema)?, first..first + unit * floors.len());
@@ -60,13 +62,22 @@ pub(super) fn reads(round: &TableRound, schema: &Schema, pages: &[SummaryPage]) 
         }
     }
 
-    let all = Arc::new(vec![vec![(0, Fp::ONE)]]);
+    add_counts(round, &cells, (0, leading.width), &mut reads).map(|()| reads)
+}
+
+/// Adds those of a round's counts of all rows, from a page of some width. `None` if it has another sum.
+pub(super) fn add_counts(
+    round: &TableRound,
+    cells: &[Vec<usize>],
+    (page, unit): (usize, usize),
+    reads: &mut Reads,
+) -> Option<()> {
+    let (table, all) = (&round.query.table, Arc::new(vec![vec![(0, Fp::ONE)]]));
     for summand in round.first.iter().flat_map(|(_, measures)| &measures.summands) {
         let ([places], Measure::Sum(of)) = (&summand.places[..], &table.measures[summand.measure]) else { return None };
         (*of == Expr::ONE).then_some(())?;
         for (cities, &place) in cells.iter().cloned().zip(places) {
-            let unit = leading.width;
-            reads.entry(0).or_default().push(Read {
+            reads.entry(page).or_default().push(Read {
                 rows: cities,
                 columns: 0..unit,
                 unit,
@@ -75,15 +86,15 @@ pub(super) fn reads(round: &TableRound, schema: &Schema, pages: &[SummaryPage]) 
             });
         }
     }
-    Some(reads)
+    Some(())
 }
 
 /// What a search counts of a digit with so many values, and last the count of all rows.
-fn weights(counting: Counting, radix: usize) -> Arc<Vec<Vec<(usize, Fp)>>> {
+pub(super) fn weights(counting: Counting, radix: usize, block: usize) -> Vec<Vec<(usize, Fp)>> {
     let values = Vec::from_iter((0..radix).map(Wire::kept));
     let term = |(source, weight)| if let Source::Kept(value) = source { Some((value, weight)) } else { None };
-    let counted = counting.of_digit(&values).into_iter().chain([values.iter().sum()]);
-    Arc::new(counted.map(|wire| wire.terms().filter_map(term).collect()).collect())
+    let counted = counting.in_blocks(&values, block).into_iter().chain([values.iter().sum()]);
+    counted.map(|wire| wire.terms().filter_map(term).collect()).collect()
 }
 
 /// Each cell's cities, if a table tells trips apart by nothing else.
@@ -91,9 +102,9 @@ pub(super) fn cities_of_cells(table: &Table, schema: &Schema) -> Option<Vec<Vec<
     // A key that has one value tells nothing apart. The only city is such a one.
     let is_constant = |key: &Key| matches!(&key.levels[..], [only] if only.rows == Filter::EVERYTHING);
     let keys = Vec::from_iter(table.grouping.keys().iter().filter(|key| !is_constant(key)));
-    let cells = match (&table.subquery, &keys[..]) {
-        (None, []) => vec![Vec::from_iter(0..schema.places())],
-        (None, [key]) => key.cities()?,
+    let cells = match &keys[..] {
+        [] => vec![Vec::from_iter(0..schema.places())],
+        [key] => key.cities()?,
         _ => return None,
     };
     cells.iter().map(|cities| among(cities, &table.filter, schema)).collect()
@@ -102,7 +113,7 @@ pub(super) fn cities_of_cells(table: &Table, schema: &Schema) -> Option<Vec<Vec<
 /// Those of some cities that a filter chooses, if it reads nothing else.
 ///
 /// A summary may count a city that was added after the job's version. No scan's filter chooses that, so nothing would subtract it.
-fn among(cities: &[usize], filter: &Filter, schema: &Schema) -> Option<Vec<usize>> {
+pub(super) fn among(cities: &[usize], filter: &Filter, schema: &Schema) -> Option<Vec<usize>> {
     match filter {
         Filter::All(conditions) if conditions.is_empty() => Some(cities.into()),
         Filter::Within(Scale::City, set) => {

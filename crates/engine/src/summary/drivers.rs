@@ -9,7 +9,7 @@ use std::sync::{Arc, LazyLock};
 use ledgerline_query::{PageKind, SummaryPage};
 use ledgerline_sharing::{Digest, Field, Fp};
 
-use super::{Read, counts, moments};
+use super::{Read, counts, moments, rates};
 use crate::Round;
 use crate::enough::{Drivers, Tests};
 use crate::round::Home;
@@ -26,6 +26,7 @@ pub(super) fn reads(round: &Round, pages: &[SummaryPage], tested: &[usize]) -> O
     let page = pages.iter().position(|page| page.kind == PageKind::Drivers && powers <= page.width)?;
     (round.job.terms.seed == *STANDING_SEED && !tested.is_empty()).then_some(())?;
     let parts: Vec<Part> = match &round.home {
+        Home::Table(table) if table.query.table.subquery.is_some() => rates::drivers(table, schema)?,
         Home::Table(table) if !table.searches.is_empty() => {
             let (Tests { drivers: Drivers::OfCells(of_cells, _), .. }, _) = table.first.as_ref()? else { return None };
             let cities = counts::cities_of_cells(&table.query.table, schema)?;

@@ -7,6 +7,7 @@ mod circuit;
 mod counts;
 mod drivers;
 mod moments;
+mod rates;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -29,6 +30,8 @@ pub struct Lookup {
     reads: Reads,
     /// The round cut down to its tests, if it has any, and where their sums lie among all.
     tests: Option<(Arc<Round>, Vec<usize>)>,
+    /// Whether the summary has those sums too.
+    has_tests: bool,
     len: usize,
 }
 
@@ -51,24 +54,36 @@ impl Lookup {
     /// `None` unless the summary and the tests give every one of the round's sums.
     pub(crate) fn new(round: &Round) -> Option<Self> {
         let pages = Some(round.job.format.schema().summary_pages()).filter(|_| !round.job.plan().sums_by_driver())?;
-        let mut reads = match &round.home {
+        let reads = match &round.home {
             Home::Table(table) if !table.searches.is_empty() => {
                 counts::reads(table, round.job.format.schema(), &pages)?
             }
             _ => moments::reads(&round.pass, &pages)?,
         };
+        Self::with_tests([round; 2], pages, reads)
+    }
+
+    /// The same for a round that figures serve. `on_trips` has the same tests, and reads trips for them.
+    pub(crate) fn of_drivers(round: &Round, on_trips: &Round) -> Option<Self> {
+        let (Home::Table(table), schema) = (&round.home, round.job.format.schema()) else { return None };
+        let pages = Some(schema.summary_pages()).filter(|pages| !pages.is_empty())?;
+        (on_trips.pass.tallies.places == round.pass.tallies.places).then_some(())?;
+        Self::with_tests([round, on_trips], [pages, schema.rate_pages()].concat(), rates::reads(table, schema)?)
+    }
+
+    fn with_tests([round, on_trips]: [&Round; 2], pages: Vec<SummaryPage>, mut reads: Reads) -> Option<Self> {
         let tallies = round.pass.tallies.list.iter().zip(&round.pass.tallies.places);
-        let mut tested = Vec::from_iter(tallies.filter(|it| it.0.is_a_test()).flat_map(|it| it.1.clone()));
+        let tested = Vec::from_iter(tallies.filter(|it| it.0.is_a_test()).flat_map(|it| it.1.clone()));
 
         let mut is_given = vec![false; round.sums()];
         reads.values().flatten().flat_map(|read| &read.places).chain(&tested).for_each(|&it| is_given[it] = true);
         (!reads.is_empty() && !is_given.contains(&false)).then_some(())?;
-        if let Some((page, own)) = drivers::reads(round, &pages, &tested) {
-            reads.insert(page, own);
-            tested.clear();
-        }
-        let tests = (!tested.is_empty()).then(|| (round.only_tests(tested.len()).into(), tested));
-        Some(Self { pages, reads, tests, len: round.sums() })
+        let of_tests = drivers::reads(round, &pages, &tested);
+        let has_tests = of_tests.is_some();
+        reads.extend(of_tests);
+        let is_needed = !tested.is_empty() && (!has_tests || round.job.plan().sums_by_driver());
+        let tests = is_needed.then(|| (on_trips.only_tests(tested.len()).into(), tested));
+        Some(Self { pages, reads, tests, has_tests, len: round.sums() })
     }
 
     /// The pages that it reads.
@@ -95,6 +110,11 @@ impl Lookup {
 
     /// The pass that those of the summary's rows take which are new, unless it has their tests too. For a quantile it reads little more than their logbooks' cities.
     pub fn tests(&self) -> Option<&Arc<Round>> {
+        self.tests_of_any_rows().filter(|_| !self.has_tests)
+    }
+
+    /// The same pass, even if it has their tests. No figure counts in a test, so the rows that changes are made of take this too.
+    pub fn tests_of_any_rows(&self) -> Option<&Arc<Round>> {
         self.tests.as_ref().map(|tests| &tests.0)
     }
 

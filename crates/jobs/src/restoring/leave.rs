@@ -1,5 +1,6 @@
 //! Which retired uploads a round needs, and the log's leave to restore them.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -37,17 +38,19 @@ struct Expected {
 impl Post {
     /// Gets the retired uploads that a round needs, if any. It takes its `summary` away, if fewer are needed without that.
     ///
-    /// It never ends if the job is given up, or queues again.
+    /// Beside that, it needs all of the `whole` drivers'. It never ends if the job is given up, or queues again.
     pub(crate) async fn retired(
         &self,
         seat: &Arc<Seat>,
         round: &Arc<Round>,
-        summary: &mut Option<Summary>,
+        (summary, whole): (&mut Option<Summary>, BTreeSet<PublicKey>),
     ) -> Option<Retired> {
         let (current, own) = (self.work.node.replica().current(), round.clone());
         let scan = self.scan(&current)?;
-        let beside = summary.as_ref().and_then(|summary| self.beside(&current, summary, round));
-        if summary.is_none() && scan.rows > FOR_A_SUMMARY.1 && self.work.reads_all() && round.lookup().is_some() {
+        let lookup = round.lookup().or_else(|| round.lookup_of_drivers());
+        let mut beside = summary.as_ref().zip(lookup).and_then(|(summary, it)| self.beside(&current, summary, it));
+        beside.iter_mut().for_each(|beside| beside.sought.drivers.extend(&whole));
+        if summary.is_none() && scan.rows > FOR_A_SUMMARY.1 && self.work.reads_all() && lookup.is_some() {
             sleep(FOR_A_SUMMARY.0.saturating_sub(self.work.began.elapsed())).await;
         }
         let Expected { sought, rows } = beside.filter(|beside| beside.rows <= scan.rows).unwrap_or_else(|| {
@@ -92,7 +95,7 @@ impl Post {
     }
 
     /// What a round needs beside a summary.
-    fn beside(&self, Snapshot { state, .. }: &Snapshot, summary: &Summary, round: &Round) -> Option<Expected> {
+    fn beside(&self, Snapshot { state, .. }: &Snapshot, summary: &Summary, lookup: &Lookup) -> Option<Expected> {
         let (partition, version) = (state.partition(self.partition).ok()?, self.work.version);
         let boundary = partition.boundary_for(self.work.began_ms);
         let retired = Ranges::from(0..boundary.batches()).without(&partition.lost);
@@ -100,7 +103,7 @@ impl Post {
         let mut sought = Sought::differing(state.exclusions(), partition.range, counts, boundary);
         sought.positions = Ranges::from(0..boundary.position.0 + 1).without(&(0..version.position.0 + 1).into());
         // New rows are seldom retired. The tests for enough drivers do without those of a large archive, which errs on the safe side.
-        if round.lookup()?.tests().is_some() && boundary.extent.rows <= Reading::MOST_ROWS {
+        if lookup.tests().is_some() && boundary.extent.rows <= Reading::MOST_ROWS {
             let old = Ranges::from(0..self.work.old_until.map_or(0, |until| until.0 + 1));
             sought.positions.add(&Ranges::from(0..boundary.position.0 + 1).without(&old));
         }
@@ -167,6 +170,22 @@ impl Retired {
     ) -> Vec<Cut> {
         let chosen = self.restoration.archived.choose(|_, saved, driver| counts(saved, driver));
         cut_with_archive(window, &chosen, is_old, [limit, self.narrow])
+    }
+
+    /// Cuts some for a pass that has only tests.
+    pub fn cut_tested(
+        &self,
+        packs: (&Seat, &Ranges),
+        tests: &Round,
+        is_chosen: impl Fn(u64, Position, &PublicKey) -> bool,
+    ) -> Vec<Cut> {
+        let (chosen, limit) = (self.restoration.archived.choose(is_chosen), tests.limit_for_restored());
+        cut_with_archive(
+            (packs, &Selection::default()),
+            &chosen,
+            |_, _| false,
+            [ChunkLimit { drivers: None, ..limit }; 2],
+        )
     }
 
     /// Adds those in which a version and a summary differ to a cut around that, and the new ones that its tests need.

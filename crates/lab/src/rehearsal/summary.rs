@@ -3,7 +3,7 @@
 use std::convert::Infallible;
 use std::sync::Arc;
 
-use ledgerline_engine::{Conclusion, Job, Progress, Round, SummaryCircuit};
+use ledgerline_engine::{Conclusion, Job, Lookup, Progress, Round, SummaryCircuit};
 use ledgerline_query::Outputs;
 use ledgerline_sharing::polynomial::{Point, interpolate};
 use ledgerline_sharing::{Fp, Shares};
@@ -41,12 +41,15 @@ impl Rehearsal {
     pub fn totals(&self, job: &Job, pages: &[Shares]) -> Vec<Option<[Vec<Fp>; 2]>> {
         let both = |progress: Progress| {
             let round = Arc::new(job.round(&progress).expect("the home made it"));
-            let lookup = round.lookup()?;
-            let Ok(counts) = lookup.sums(lookup.pages().map(|page| Ok::<_, Infallible>(pages[page].clone())));
-            let tested = lookup.tests().map(|tests| self.scan(tests)).unwrap_or_default();
-            Some([counts + &lookup.place_tests(&tested), self.scan(&round)].map(Shares::into_vec))
+            Some(self.looked_up(&round, round.lookup()?, pages))
         };
         [Progress::default()].into_iter().chain(self.run(job).progress).map(both).collect()
+    }
+
+    pub(super) fn looked_up(&self, round: &Arc<Round>, lookup: &Lookup, pages: &[Shares]) -> [Vec<Fp>; 2] {
+        let Ok(counts) = lookup.sums(lookup.pages().map(|page| Ok::<_, Infallible>(pages[page].clone())));
+        let tested = lookup.tests().map(|tests| self.scan(tests)).unwrap_or_default();
+        [counts + &lookup.place_tests(&tested), self.scan(round)].map(Shares::into_vec)
     }
 
     /// What a job of one round opens, from some pages that also count all the trips of `gone`.

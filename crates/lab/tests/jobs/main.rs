@@ -32,6 +32,7 @@ mod studies;
 mod study_histories;
 mod summaries;
 mod tiers;
+mod totals;
 
 use ledgerline_lab::rehearsal::Rehearsal;
 use ledgerline_query::Schema;

@@ -52,6 +52,8 @@ pub struct KeyRange {
 /// What has been archived of one driver. All of it stays after an erasure.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Account {
+    /// The position that saved its first upload. Drivers have their totals in a summary in this order.
+    pub first: Option<Position>,
     /// The sequence number after its last upload's.
     pub next_sequence: u64,
     /// The rows of its uploads, padding included.
@@ -67,6 +69,7 @@ pub struct Account {
 impl Account {
     /// Counts the driver's next upload. A device does so with those that it recalls, and compares the running hashes.
     pub fn add(&mut self, tagged: &Tagged) {
+        self.first.get_or_insert(tagged.position);
         self.next_sequence = tagged.upload.sequence.saturating_add(1);
         self.rows += tagged.upload.runs.iter().map(|&run| u64::from(run)).sum::<u64>();
         self.last_link = tagged.link();

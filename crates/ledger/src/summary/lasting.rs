@@ -18,6 +18,11 @@ impl Partition {
         self.archive().settled().map_or(0, Table::end).max(self.boundary().batches())
     }
 
+    /// Whether it has begun to archive, and no generation can last yet. One without drivers' totals is then made again, before all else.
+    pub fn is_before_first_object(&self) -> bool {
+        self.archive().has_begun() && self.lasting_end() == 0
+    }
+
     /// The generation that retirements go by.
     pub fn confirmed_summary(&self) -> Option<&Summary> {
         self.summaries.fourth.confirmed.as_ref()

@@ -10,16 +10,19 @@ mod erasure;
 mod lasting;
 mod updating;
 
+use std::io::{self, Read, Write};
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::PublicKey;
-use ledgerline_query::{PageKind, Rate, SummaryPage};
+use ledgerline_query::{PageKind, Rate, Schema, SummaryPage};
 
 pub(crate) use self::erasure::confine;
 pub use self::updating::SummaryDue;
-use crate::{Derived, Exclusions, Feature, Kind, Network, Partition, Position, Ranges, Roster, Seats};
+use crate::{
+    Boundary, Derived, Exclusions, Feature, Kind, Network, Parameters, Partition, Position, Ranges, Roster, Seats,
+};
 
-/// More than a summary has.
-const MOST_PAGES: u32 = 128;
+const MOST_PAGES: u32 = Summary::MOST_PAGES as u32;
 /// A partition of fewer row groups is scanned in a few seconds, and keeps no summary.
 const FEWEST_ROW_GROUPS: u64 = 16;
 /// Nor does one whose summary would have more counts than this for each row, and so add over a fifth to its handoffs.
@@ -39,6 +42,14 @@ pub struct Summary {
 }
 
 impl Summary {
+    /// No generation has more.
+    pub const MOST_PAGES: usize = 128;
+
+    /// Whether it goes on with the pages about drivers' rates.
+    pub fn has_totals(&self, schema: &Schema) -> bool {
+        self.pages > schema.summary_pages().len()
+    }
+
     /// One of its pages.
     pub fn page(&self, page: usize) -> Derived {
         Derived { kind: Kind::Summary, index: self.generation * MOST_PAGES + page as u32 }
@@ -67,12 +78,31 @@ impl Summary {
 }
 
 /// What the [`Derivation`] of a page says besides.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Update {
     /// The generation that it was worked out from, unless that was empty.
     pub from: Option<u32>,
     /// As in a [`Summary`].
     pub exclusions: Position,
+    /// Whether another page follows, though it has all that every generation does. The log does not know how many drivers there are.
+    pub goes_on: bool,
+}
+
+/// The last field came with rules 4, and is the second bit of the first one's tag.
+impl BorshSerialize for Update {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        (u8::from(self.from.is_some()) | u8::from(self.goes_on) << 1).serialize(writer)?;
+        self.from.iter().try_for_each(|from| from.serialize(writer))?;
+        self.exclusions.serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Update {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let tag = Some(u8::deserialize_reader(reader)?).filter(|&tag| tag < 4).ok_or(io::ErrorKind::InvalidData)?;
+        let from = (tag & 1 == 1).then(|| u32::deserialize_reader(reader)).transpose()?;
+        Ok(Self { from, exclusions: Position::deserialize_reader(reader)?, goes_on: tag > 1 })
+    }
 }
 
 /// One partition's.
@@ -113,8 +143,15 @@ impl Summaries {
     }
 }
 
+impl Parameters {
+    /// How many drivers have their totals in one page.
+    pub fn drivers_a_page(&self) -> usize {
+        (self.row_group_rows() as usize / 2).clamp(8, 2048)
+    }
+}
+
 impl Network {
-    /// The pages that a generation has.
+    /// The pages that every generation has.
     pub fn summary_pages(&self) -> Vec<SummaryPage> {
         let mut pages = self.charter().schema.summary_pages();
         pages.retain(|page| page.kind != PageKind::Drivers || self.rules.has(Feature::StandingSummaries));
@@ -133,6 +170,25 @@ impl Partition {
     /// The generation that jobs read: of those that a quorum of the sitting committee holds, the one that counts most.
     pub fn summary(&self, roster: &Roster) -> Option<&Summary> {
         self.held_summaries(roster).max_by_key(|it| (it.end(), it.generation))
+    }
+
+    /// The same for a job that reads only the pages about trips, and so need not wait for the others. It is cut down to those.
+    pub fn summary_of_trips(&self, schema: &Schema, roster: &Roster) -> Option<Summary> {
+        let (pages, serving) = (schema.summary_pages().len(), roster.serving(&self.committee));
+        let first_pages = self.summaries.whole().map(|it| Summary { pages: pages.min(it.pages), ..it.clone() });
+        let held = first_pages.filter(|it| self.has_pages(&it.numbers(), serving, self.committee.quorum()));
+        held.max_by_key(|it| (it.end(), it.generation))
+    }
+
+    /// Whether a generation gives a version's drivers their totals, so that of the rows before a boundary only a few drivers' are read.
+    pub fn has_totals_for(
+        &self,
+        schema: &Schema,
+        summary: &Summary,
+        (version, boundary): (Position, &Boundary),
+    ) -> bool {
+        let uncounted = Ranges::from(0..boundary.batches()).without(&self.lost).without(&summary.batches);
+        summary.has_totals(schema) && version >= boundary.position && uncounted.is_empty()
     }
 
     /// No generation counts any batch from this one on, whoever holds it.

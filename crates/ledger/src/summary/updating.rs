@@ -27,8 +27,9 @@ impl Partition {
         let signers = attested.verify(network, &self.committee, self.committee.quorum())?;
         self.sitting.hold_derived(network.rules, at, now, &attested.statement.resharing(), signers)?;
         self.summaries.generations = summary.generation + 1;
-        if summary.pages < network.summary_pages().len() {
-            self.summaries.draft = Some((attested.statement.update.and_then(|update| update.from), summary));
+        let update = attested.statement.update;
+        if summary.pages < network.summary_pages().len() || update.is_some_and(|it| it.goes_on) {
+            self.summaries.draft = Some((update.and_then(|update| update.from), summary));
         } else {
             self.adopt(summary);
         }
@@ -82,6 +83,7 @@ impl Partition {
         let is_held = |number| self.held_summaries(roster).any(|it| it.generation == number);
         let is_due = (said.tenure, said.batch) == (self.tenure, summary.page(pages))
             && (update.from == due.from.map(|from| from.generation) || (pages == 0 && update.from.is_none_or(is_held)))
+            && (!update.goes_on || self.archive().has_begun() && pages + 1 < Summary::MOST_PAGES)
             && due.draft.is_none_or(|draft| *draft == summary)
             && said.sources == Ranges::from(0..summary.end().min(self.extent.batches)).without(&self.lost);
         is_due.then_some(Summary { pages: pages + 1, ..summary }).ok_or(Rejection::Outdated)

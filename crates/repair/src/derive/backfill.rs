@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::select_all;
 use ledgerline_committee::{Place, PublicKey, Signature, Task};
 use ledgerline_ledger::archive::Draft;
@@ -66,6 +67,9 @@ impl Deriver {
                 () = self.make(due.clone()) => {}
             }
             self.sealings.last.send_replace(BTreeMap::new());
+            if self.next_due(&replica.current()).is_none() {
+                self.shared.clear().await;
+            }
         }
     }
 
@@ -94,7 +98,9 @@ impl Deriver {
         let table = TableDue::next(&self.seat, current, partition).map(|it| Due::Table(it.into()));
         let table = table.or_else(|| of_a_row_group().filter(is_to_archive));
         let page = || (own.tenure == partition.tenure).then(|| self.seat.next_page(&current.state, partition))?;
-        table.or_else(|| page().map(|page| Due::Page(page.into()))).or_else(of_a_row_group)
+        let page = || page().map(|page| Due::Page(page.into()));
+        let first = partition.is_before_first_object().then(page).flatten();
+        first.or(table).or_else(page).or_else(of_a_row_group)
     }
 
     /// It never ends. A job ends the attempts that are under way, and the parts that are done wait in memory.
@@ -115,19 +121,19 @@ impl Deriver {
             sleep(FIRST_PATIENCE).await;
         }
         let mut courtesy = self.courtesy(&due);
-        let deriving = Arc::new(Deriving::new(seat, due, &self.tasks.scheduler, &self.fetched).await);
+        let deriving = Arc::new(Deriving::new(seat, due, &self.tasks.scheduler, &self.shared).await);
         let is_idle = |current: &Snapshot| current.state.jobs().under_way().next().is_none();
         loop {
             let began = Instant::now();
             _ = timeout(courtesy, replica.until(|current| is_idle(current).then_some(()))).await;
             courtesy = courtesy.saturating_sub(began.elapsed());
-            let mut workers = Vec::from_iter(deriving.parts().map(|step| self.stand_by(step)));
+            let mut workers = BTreeMap::new();
             tokio::select! {
                 biased;
                 () = replica.until(|current| (!is_idle(current)).then_some(())), if !courtesy.is_zero() => {}
                 () = self.work_through(&deriving, &mut workers) => {}
             }
-            workers.into_iter().for_each(Running::end);
+            workers.into_values().for_each(Running::end);
         }
     }
 
@@ -148,8 +154,8 @@ impl Deriver {
     }
 
     /// Works towards one part after another, and then the sealing, for ever.
-    async fn work_through(&self, deriving: &Arc<Deriving>, workers: &mut Vec<Running<Shares>>) {
-        let (sealing, mut tries) = (workers.len(), Tries::default());
+    async fn work_through(&self, deriving: &Arc<Deriving>, workers: &mut BTreeMap<usize, Running<Shares>>) {
+        let (sealing, mut tries, mut lacks) = (deriving.sealing(), Tries::default(), vec![0u32; deriving.sealing()]);
         let (mut wanted, mut begun) = (Vec::from_iter((0..=sealing).map(|step| !deriving.has(step))), None);
         let mut deadline = None;
         loop {
@@ -157,33 +163,41 @@ impl Deriver {
                 deriving.conclude(&self.tasks.scheduler).await;
             }
             // A roll call waits for a member that is silent, and leaves out one that answers a moment before it has the last part.
-            if workers.len() == sealing && !wanted[..sealing].contains(&true) {
-                workers.push(self.stand_by(deriving.sealing()));
+            for step in 0..sealing + usize::from(!wanted[..sealing].contains(&true)) {
+                if !workers.contains_key(&step) && deriving.needs(step).into_iter().all(|part| deriving.has(part)) {
+                    workers.insert(step, self.stand_by(deriving.step(step)));
+                }
             }
             if let Some(next) = wanted.iter().position(|&it| it).filter(|&next| begun != Some(next)) {
-                workers[next].coordinate();
+                workers[&next].coordinate();
                 begun = Some(next);
             }
             if deadline.is_none() && !wanted[..sealing].contains(&true) {
                 deadline = Some(Instant::now() + tries.patience(self.seat.committee.t()));
             }
-            let reports = select_all(workers.iter_mut().map(|worker| Box::pin(worker.next())));
+            let reports =
+                select_all(workers.iter_mut().map(|(&step, worker)| Box::pin(worker.next().map(move |it| (it, step)))));
             let (report, step) = tokio::select! {
                 biased;
                 () = sleep_until(deadline.unwrap_or_else(Instant::now)), if deadline.is_some() => {
                     // The sealing is cheap, so it has a second chance by itself.
-                    let first = if tries.is_empty() { sealing } else { 0 };
+                    let first = if tries.is_empty() { sealing } else { deriving.stages };
                     tries.add(!wanted[sealing]);
                     wanted[first..].fill(true);
                     (begun, deadline) = (None, None);
                     continue;
                 }
-                (report, step, _) = reports => (report, step),
+                (report, ..) = reports => report,
             };
+            if let (Report::Lacking, Some(lacks)) = (&report, lacks.get_mut(step)) {
+                // Members may hold different results of a stage. But what they lack may also be a batch.
+                *lacks += 1;
+                deriving.needs(step).into_iter().for_each(|stage| wanted[stage] |= lacks.is_power_of_two());
+            }
             let Report::Done { name, coordinator, output } = report else { continue };
             wanted[step] = false;
             if step < sealing {
-                deriving.keep(step, coordinator, name, output);
+                deriving.keep(step, coordinator, name, output).await;
                 continue;
             }
             let derivation = self.keep_sealed(deriving, coordinator, name, output);

@@ -1,8 +1,7 @@
 //! The attempts that make one derived batch. Each works out one part of its [`Recipe`], and a last one puts those together and seals them.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 
 use ledgerline_committee::{Class, Context, Halt, Input, Place, Program, Scheduler, SealKey, one_of_each};
 use ledgerline_ledger::archive::Draft;
@@ -11,9 +10,9 @@ use ledgerline_sharing::{Digest, Shares};
 use ledgerline_store::BatchId;
 
 use super::recipe::{Due, Recipe};
-use super::summarising::Fetched;
+use super::results::{Made, Results, Shared};
 use crate::archiving::Outline;
-use crate::{blocking, custody_of, lock};
+use crate::{blocking, custody_of};
 use ledgerline_seat::{Saved, Seat, Shape, Tenure};
 
 /// The numbers of saved batches.
@@ -28,51 +27,58 @@ pub(super) struct Deriving {
     name: Digest,
     /// The batch without a sharing.
     unshared: Saved,
-    parts: Vec<Part>,
-}
-
-#[derive(Default)]
-struct Part {
-    /// Each coordinator's last result, with its name.
-    results: Mutex<BTreeMap<Place, (Digest, Arc<Shares>)>>,
+    parts: Vec<Arc<Results>>,
+    /// How many of those are stages, which only other parts read.
+    pub(crate) stages: usize,
 }
 
 impl Deriving {
     /// The seat must have read the records of the sources.
-    pub(crate) async fn new(seat: Arc<Seat>, due: Due, scheduler: &Scheduler, fetched: &Fetched) -> Self {
-        let recipe = Recipe::prepare(seat.clone(), due.clone(), scheduler, fetched).await;
+    pub(crate) async fn new(seat: Arc<Seat>, due: Due, scheduler: &Scheduler, shared: &Shared) -> Self {
+        let recipe = Recipe::prepare(seat.clone(), due.clone(), scheduler, &shared.fetched).await;
         let unshared = match recipe.table() {
             Some(table) => Saved::table(due.batch().number(), table.keys()),
             None => seat.index().borrow().derived_from(due.batch(), due.sources()),
         };
         let name = Digest::of("derived batch", &(seat.tenure.partition, seat.tenure.number, &due, recipe.name()));
-        Self { parts: (0..recipe.parts()).map(|_| Part::default()).collect(), seat, due, recipe, name, unshared }
+        let mut parts = if let Recipe::Page(page) = &recipe { shared.stages(&page.stages()) } else { Vec::new() };
+        let stages = parts.len();
+        parts.resize_with(recipe.parts(), Arc::default);
+        Self { seat, due, recipe, name, unshared, parts, stages }
     }
 
-    pub(crate) fn parts(self: &Arc<Self>) -> impl Iterator<Item = Step> {
-        (0..self.parts.len()).map(|index| Step { of: self.clone(), index })
+    /// The number of the sealing among its steps. The parts come before it.
+    pub(crate) fn sealing(&self) -> usize {
+        self.parts.len()
     }
 
-    pub(crate) fn sealing(self: &Arc<Self>) -> Step {
-        Step { of: self.clone(), index: self.parts.len() }
+    pub(crate) fn step(self: &Arc<Self>, index: usize) -> Step {
+        Step { of: self.clone(), index }
+    }
+
+    /// The parts whose results a step takes.
+    pub(crate) fn needs(&self, step: usize) -> Vec<usize> {
+        if step == self.sealing() { (self.stages..step).collect() } else { self.recipe.needs(step).into() }
     }
 
     /// Whether a step is a part of which this member has a result.
     pub(crate) fn has(&self, step: usize) -> bool {
-        self.parts.get(step).is_some_and(|part| !lock(&part.results).is_empty())
+        self.parts.get(step).is_some_and(|part| part.any().is_some())
     }
 
-    pub(crate) fn keep(&self, part: usize, coordinator: Place, name: Digest, columns: Shares) {
+    pub(crate) async fn keep(&self, part: usize, coordinator: Place, name: Digest, columns: Shares) {
         // Every attempt opens the same ciphertext, so any result will do.
         let is_public = self.recipe.table().is_some() && part > 0;
         let (coordinator, name) = if is_public { Default::default() } else { (coordinator, name) };
-        lock(&self.parts[part].results).insert(coordinator, (name, columns.into()));
+        let results = self.parts[part].clone();
+        let keep = move || results.keep(coordinator, name, columns);
+        if part < self.stages { blocking(keep).await } else { keep() }
     }
 
     /// Builds a key table's object, once this member has every part. That takes too long for an attempt.
     pub(crate) async fn conclude(self: &Arc<Self>, scheduler: &Scheduler) -> Option<()> {
         let _memory = scheduler.admit(Class::Background, self.recipe.table()?.memory_to_conclude()?).await;
-        let any = |part: &Part| Some(lock(&part.results).values().next()?.1.clone());
+        let any = |part: &Arc<Results>| part.any()?.fetch().ok();
         let (parts, own) = (self.parts.iter().map(any).collect::<Option<Vec<_>>>()?, self.clone());
         blocking(move || own.recipe.table().map(|table| table.conclude(&own.seat, &parts))).await
     }
@@ -86,7 +92,7 @@ impl Deriving {
     pub(crate) fn result(&self, name: Digest) -> (Derivation, Saved) {
         let transcript = self.outline().map_or(name, |it| Draft::transcript(name, it.from, &it.table));
         let Tenure { partition, number: tenure } = self.seat.tenure;
-        let (batch, sources, update) = (self.due.batch(), self.due.sources().clone(), self.due.update());
+        let (batch, sources, update) = (self.due.batch(), self.due.sources().clone(), self.due.update(&self.recipe));
         let derivation = Derivation { partition, tenure, made_ms: 0, batch, sources, update, transcript };
         let saved = Saved { sharing: derivation.sharing(), ..self.unshared.clone() };
         (derivation, saved)
@@ -108,19 +114,25 @@ impl Deriving {
         is_held.then(|| (Input { slot: 0, name: Digest::of("sharings of a row group", &ids) }, ids))
     }
 
+    /// The results that some inputs name of the parts that a step needs. Their slots begin at `first`.
+    fn chosen(&self, step: usize, inputs: &[Input], first: usize) -> Option<Vec<Arc<Made>>> {
+        let chosen =
+            |(slot, part): (usize, usize)| self.parts[part].named(inputs.get(slot).filter(|it| it.slot == slot)?.name);
+        (first..).zip(self.needs(step)).map(chosen).collect()
+    }
+
     async fn compute(&self, cx: &mut Context, part: usize) -> Result<Shares, Halt> {
-        let (_, ids) = self.held(part).filter(|held| cx.inputs() == [held.0]).ok_or(Halt::Abstained)?;
-        self.recipe.compute(cx, &self.seat, part, &ids).await
+        let given =
+            self.chosen(part, cx.inputs(), 1).filter(|it| cx.inputs().len() == 1 + it.len()).ok_or(Halt::Abstained)?;
+        let (_, ids) = self.held(part).filter(|held| cx.inputs()[0] == held.0).ok_or(Halt::Abstained)?;
+        self.recipe.compute(cx, &self.seat, part, (&ids, &given)).await
     }
 
     /// Gives the elements as the store has them: the columns, the seals and the key.
     async fn seal(&self, cx: &mut Context) -> Result<Shares, Halt> {
         self.recipe.table().map(|table| table.outline().ok_or(Halt::Abstained)).transpose()?;
-        let chosen = |(slot, part): (usize, &Part)| {
-            let input = cx.inputs().get(slot).filter(|input| input.slot == slot)?;
-            lock(&part.results).values().find(|result| result.0 == input.name).map(|result| result.1.clone())
-        };
-        let parts: Vec<_> = self.parts.iter().enumerate().map(chosen).collect::<Option<_>>().ok_or(Halt::Abstained)?;
+        let parts = self.chosen(self.sealing(), cx.inputs(), 0).ok_or(Halt::Abstained)?;
+        let parts: Vec<_> = parts.iter().map(|made| made.fetch()).collect::<Result<_, _>>()?;
         let (Shape { width, rows, .. }, columns) = (self.shape(), self.recipe.assemble(&parts));
         let by_row = Shares::from_iter((0..rows * width).map(|at| columns[at % width * rows + at / width]));
         let key = SealKey::generate(cx, width).await?;
@@ -146,8 +158,9 @@ impl Step {
         Digest::of("step of a derived batch", &(self.of.name, self.index, self.of.parts.len()))
     }
 
-    fn part(&self) -> Option<&Part> {
-        self.of.parts.get(self.index)
+    /// A part's first input is the batches that it reads.
+    fn is_part(&self) -> bool {
+        self.index < self.of.sealing()
     }
 }
 
@@ -155,20 +168,17 @@ impl Program for Step {
     type Output = Shares;
 
     fn holdings(&self) -> Vec<Input> {
-        if self.part().is_some() {
-            return self.of.held(self.index).into_iter().map(|held| held.0).collect();
-        } else if self.of.recipe.table().is_some_and(|table| table.outline().is_none()) {
+        if !self.is_part() && self.of.recipe.table().is_some_and(|table| table.outline().is_none()) {
             return Vec::new();
         }
-        let offers = |(slot, part): (usize, &Part)| {
-            Vec::from_iter(lock(&part.results).values().map(|&(name, _)| Input { slot, name }))
-        };
-        self.of.parts.iter().enumerate().flat_map(offers).collect()
+        let batches = self.is_part().then(|| self.of.held(self.index)).flatten().map(|held| held.0);
+        let needs = (usize::from(self.is_part())..).zip(self.of.needs(self.index));
+        batches.into_iter().chain(needs.flat_map(|(slot, part)| self.of.parts[part].offers(slot))).collect()
     }
 
     /// Whoever is left out has to be topped up, so it takes what most hold.
     fn choose(&self, offers: &[&[Input]], quorum: usize) -> Option<Vec<Input>> {
-        let slots = if self.part().is_some() { 1 } else { self.of.parts.len() };
+        let slots = usize::from(self.is_part()) + self.of.needs(self.index).len();
         (quorum..=offers.len()).rev().find_map(|holders| one_of_each(slots, offers, holders))
     }
 
@@ -183,13 +193,10 @@ impl Program for Step {
     /// The sealing has the batch three times over: by column, by row, and as it is stored.
     fn memory(&self) -> usize {
         let sealing = 3 * self.of.shape().stored_len() * size_of::<u64>();
-        self.part().map_or(sealing, |_| self.of.recipe.memory(self.index))
+        if self.is_part() { self.of.recipe.memory(self.index) } else { sealing }
     }
 
     async fn run(&self, cx: &mut Context) -> Result<Shares, Halt> {
-        match self.part() {
-            Some(_) => self.of.compute(cx, self.index).await,
-            None => self.of.seal(cx).await,
-        }
+        if self.is_part() { self.of.compute(cx, self.index).await } else { self.of.seal(cx).await }
     }
 }

@@ -10,6 +10,7 @@ mod deriving;
 mod figuring;
 mod packing;
 mod recipe;
+mod results;
 mod summarising;
 
 use std::sync::{Arc, Mutex};
@@ -19,7 +20,7 @@ use ledgerline_tasks::Tasks;
 
 use self::backfill::Sealings;
 use self::confirming::Waits;
-use self::summarising::Fetched;
+use self::results::Shared;
 use crate::archiving::Spreader;
 use crate::canvass::Canvass;
 use crate::read;
@@ -31,15 +32,15 @@ pub(crate) struct Deriver {
     canvass: Arc<Canvass>,
     sealings: Sealings,
     waits: Mutex<Waits>,
-    fetched: Fetched,
+    shared: Shared,
     spreader: Spreader,
 }
 
 impl Deriver {
     pub fn new(seat: Arc<Seat>, tasks: Arc<Tasks>, canvass: Arc<Canvass>) -> Arc<Self> {
         let spreader = Spreader::new(seat.clone(), tasks.scheduler.clone());
-        let (sealings, waits, fetched) = Default::default();
-        Arc::new(Self { seat, tasks, canvass, spreader, sealings, waits, fetched })
+        let ((sealings, waits), shared) = (Default::default(), Shared::new(&seat.node));
+        Arc::new(Self { seat, tasks, canvass, spreader, sealings, waits, shared })
     }
 
     /// A member without its keys can take no part in an attempt.

@@ -14,6 +14,7 @@ use ledgerline_store::BatchId;
 use super::figuring::Figuring;
 use super::packing::Packing;
 use super::read;
+use super::results::Made;
 use super::summarising::{Fetched, Summarising};
 use crate::archiving::{TableDue, Tabling};
 use crate::blocking;
@@ -57,16 +58,20 @@ impl Due {
         }
     }
 
-    pub(crate) fn update(&self) -> Option<Update> {
-        let Self::Page(page) = self else { return None };
+    pub(crate) fn update(&self, recipe: &Recipe) -> Option<Update> {
+        let (Self::Page(page), Recipe::Page(recipe)) = (self, recipe) else { return None };
         let NextPage { from, to, .. } = &**page;
-        Some(Update { from: from.as_ref().map(|from| from.generation), exclusions: to.exclusions })
+        Some(Update {
+            from: from.as_ref().map(|from| from.generation),
+            exclusions: to.exclusions,
+            goes_on: recipe.goes_on,
+        })
     }
 }
 
 pub(super) enum Recipe {
     Columns(Box<Columns>),
-    Page(Summarising),
+    Page(Box<Summarising>),
     Pack(Packing),
     Table(Tabling),
     Figures(Box<Figuring>),
@@ -103,7 +108,7 @@ impl Recipe {
     pub(crate) async fn prepare(seat: Arc<Seat>, due: Due, scheduler: &Scheduler, fetched: &Fetched) -> Self {
         match due {
             Due::Table(table) => Self::Table(Tabling::prepare(&seat, &table, scheduler).await),
-            Due::Page(page) => Self::Page(Summarising::prepare(seat, *page, fetched).await),
+            Due::Page(page) => Self::Page(Summarising::prepare(seat, *page, fetched).await.into()),
             due => blocking(move || Self::new(&seat, &due)).await,
         }
     }
@@ -133,18 +138,23 @@ impl Recipe {
     pub(crate) fn parts(&self) -> usize {
         match self {
             Self::Columns(it) => it.parts.len(),
-            Self::Page(it) => it.cuts.len(),
+            Self::Page(it) => it.parts.len(),
             Self::Pack(it) => it.cuts.len(),
             Self::Table(it) => it.parts(),
             Self::Figures(it) => it.parts.len(),
         }
     }
 
+    /// The earlier parts whose results a part takes.
+    pub(crate) fn needs(&self, part: usize) -> &[usize] {
+        if let Self::Page(it) = self { &it.parts[part].needs } else { &[] }
+    }
+
     /// The batches that a part reads.
     pub(crate) fn reads(&self, part: usize) -> &Ranges {
         match self {
             Self::Columns(it) => &it.sources,
-            Self::Page(it) => &it.cuts[part].batches,
+            Self::Page(it) => &it.parts[part].reads,
             Self::Pack(it) => &it.cuts[part].batches,
             Self::Table(it) => it.reads(part),
             Self::Figures(it) => &it.parts[part].chains.cut.batches,
@@ -162,17 +172,17 @@ impl Recipe {
         }
     }
 
-    /// Works a part out from these sharings of what it reads.
+    /// Works a part out from these sharings of what it reads, and results of what it needs.
     pub(crate) async fn compute(
         &self,
         cx: &mut Context,
         seat: &Seat,
         part: usize,
-        ids: &[BatchId],
+        (ids, given): (&[BatchId], &[Arc<Made>]),
     ) -> Result<Shares, Halt> {
         match self {
             Self::Columns(it) => it.compute(cx, seat, part, ids).await,
-            Self::Page(it) => it.compute(cx, seat, part, ids).await,
+            Self::Page(it) => it.compute(cx, (seat, part), ids, given).await,
             Self::Pack(it) => it.compute(cx, seat, part, ids).await,
             Self::Table(it) => it.compute(cx, seat, part, ids).await,
             Self::Figures(it) => it.compute(cx, seat, part, ids).await,
@@ -184,7 +194,7 @@ impl Recipe {
         if let Self::Table(it) = self { Some(it) } else { None }
     }
 
-    /// The batch's columns, one after another, from a result of each part.
+    /// The batch's columns, one after another, from a result of each part that is no stage.
     pub(crate) fn assemble(&self, parts: &[Arc<Shares>]) -> Shares {
         match self {
             Self::Columns(it) => {

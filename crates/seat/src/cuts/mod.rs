@@ -6,14 +6,16 @@ mod logbooks;
 mod packs;
 mod scattered;
 mod term;
+mod totals;
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Mutex;
 
 use ledgerline_committee::{Halt, Input, PublicKey};
 use ledgerline_engine::{ChunkLimit, Gathered, PackLimit, Portion, Run, Unpacked};
 use ledgerline_ledger::{Derived, Position, Ranges};
-use ledgerline_sharing::{Digest, Shares};
+use ledgerline_sharing::{Digest, Fp, Shares};
 use ledgerline_store::{BatchId, Error};
 
 pub use self::archived::{ArchivedRuns, cut_archived, cut_with_archive};
@@ -23,6 +25,7 @@ pub use self::logbooks::Chains;
 pub use self::packs::cut_with_packs;
 pub use self::scattered::Scattered;
 pub use self::term::Term;
+pub use self::totals::{Change, Changing};
 use crate::lock;
 use crate::{LOGBOOKS, Seat, Selection, TRIPS};
 
@@ -164,6 +167,15 @@ pub enum Located<'a> {
     Stored(&'a Cut, [ledgerline_store::Selection; 2]),
     /// In memory.
     Unpacked(&'a [Unpacked; 2]),
+}
+
+impl Source {
+    /// Columns that were worked out, and laid end to end: some of so many rows, and then some of so many headers.
+    pub fn of_columns(mut all: &[Fp], wanted: [BTreeSet<usize>; 2], lengths: [usize; 2]) -> Self {
+        Self::Unpacked([0, 1].map(|table| {
+            wanted[table].iter().filter_map(|&at| Some((at, all.split_off(..lengths[table])?.into()))).collect()
+        }))
+    }
 }
 
 impl Located<'_> {

@@ -6,7 +6,7 @@ use ledgerline_engine::{Figures, Lookup, Round};
 use ledgerline_query::Rate;
 use ledgerline_sharing::{Field, Fp, Shares};
 
-use super::Chains;
+use super::{Chains, Change};
 
 /// How a chunk counts towards its round's total.
 #[derive(Clone, Default)]
@@ -18,6 +18,8 @@ pub enum Term {
     Subtracted,
     /// The summary counts its rows, which are new. So only the tests for enough drivers read them.
     Tested(Arc<Lookup>),
+    /// The same, but they are taken out of the tests that the summary has.
+    Untested(Arc<Lookup>),
     /// It has no rows, and its batches are pages.
     LookedUp(Arc<Lookup>),
     /// Its rows are running figures.
@@ -36,6 +38,15 @@ pub enum Term {
         /// As above.
         is_before: bool,
     },
+    /// Its rows are figures by which the version differs from a summary.
+    Changed {
+        /// How they are read.
+        of: Arc<Figures>,
+        /// How they are worked out.
+        change: Arc<Change>,
+        /// As above.
+        is_before: bool,
+    },
 }
 
 impl Term {
@@ -44,7 +55,9 @@ impl Term {
             Self::Added => "added",
             Self::Subtracted => "subtracted",
             Self::Tested(_) => "tested",
+            Self::Untested(_) => "untested",
             Self::LookedUp(_) => "looked up",
+            Self::Changed { change, is_before, .. } => change.name(*is_before),
             Self::Figures { is_before: false, .. } => "figures after",
             Self::Figures { is_before: true, .. } => "figures before",
             Self::Recent { is_before: false, .. } => "recent figures after",
@@ -59,14 +72,23 @@ impl Term {
 
     /// The bytes that an attempt holds for it, besides its pass.
     pub fn memory(&self) -> usize {
-        if let Self::Recent { chains, .. } = self { chains.held * size_of::<Fp>() } else { 0 }
+        match self {
+            Self::Recent { chains, .. } => chains.held * size_of::<Fp>(),
+            Self::Changed { change, .. } => change.circuit.memory(change.figures),
+            _ => 0,
+        }
+    }
+
+    /// The masks that it spends in a first round, likewise.
+    pub fn masks(&self) -> usize {
+        if let Self::Changed { change, .. } = self { change.circuit.masks(change.figures) } else { 0 }
     }
 
     /// The pass that such a chunk of a round takes.
     pub fn round<'a>(&'a self, whole: &'a Arc<Round>) -> &'a Arc<Round> {
         match self {
-            Self::Tested(lookup) => lookup.tests().unwrap_or(whole),
-            Self::Figures { of, .. } => &of.round,
+            Self::Tested(lookup) | Self::Untested(lookup) => lookup.tests_of_any_rows().unwrap_or(whole),
+            Self::Figures { of, .. } | Self::Changed { of, .. } => &of.round,
             Self::Recent { of, .. } => &of.recent().round,
             _ => whole,
         }
@@ -75,14 +97,17 @@ impl Term {
     /// Turns that pass's sums into a term of the total.
     pub fn of(&self, sums: Shares) -> Shares {
         match self {
-            Self::Added
-            | Self::LookedUp(_)
-            | Self::Figures { is_before: false, .. }
-            | Self::Recent { is_before: false, .. } => sums,
-            Self::Subtracted | Self::Figures { is_before: true, .. } | Self::Recent { is_before: true, .. } => {
-                sums * -Fp::ONE
+            Self::Added | Self::LookedUp(_) => sums,
+            Self::Subtracted => sums * -Fp::ONE,
+            Self::Figures { is_before, .. } | Self::Recent { is_before, .. } | Self::Changed { is_before, .. } => {
+                if *is_before {
+                    sums * -Fp::ONE
+                } else {
+                    sums
+                }
             }
             Self::Tested(lookup) => lookup.place_tests(&sums),
+            Self::Untested(lookup) => lookup.place_tests(&sums) * -Fp::ONE,
         }
     }
 }

@@ -123,8 +123,8 @@ impl Run {
         for number in Ranges::from_iter(held.map(|it| it.id.sequence)).iter() {
             let ((generation, page), batch) =
                 Summary::numbered(number).zip(Derived::numbered(number)).expect("it is a page");
-            let (page, is_current) =
-                (format.schema().summary_pages()[page], summary.is_some_and(|it| it.generation == generation));
+            let Some(&page) = format.schema().summary_pages().get(page) else { continue };
+            let is_current = summary.is_some_and(|it| it.generation == generation);
             let wanted = count(&format, page, trips.iter().filter(|trip| trip.is_counted || !is_current));
             // Of the power sums only the first is a count.
             let counts_apart = if page.kind == PageKind::Drivers { page.width } else { 1 };
@@ -183,6 +183,7 @@ fn count<'a>(format: &Format, page: SummaryPage, trips: impl Iterator<Item = &'a
                 rows[*city].iter_mut().zip(leading).for_each(|(count, digit)| *count += digit.apply(row).value());
             }
             PageKind::Cents(bucket) => rows[*city][pay % width] += u64::from(pay / width == bucket),
+            PageKind::LeadingRates | PageKind::Rates(_) | PageKind::Totals(_) => unreachable!("it is about trips"),
             PageKind::Moments => {
                 let factors = [&[1], &SummaryPage::NUMBERS.map(value)[..]].concat();
                 let products = (0..).zip(&factors).flat_map(|(at, a)| factors[at..].iter().map(move |b| a * b));

@@ -20,7 +20,7 @@ impl Log {
         let (generation, pages) = draft.map_or((next, 0), |draft| (draft.generation, draft.pages));
         let batch = Summary { generation, batches: batches.clone(), exclusions, pages }.page(pages);
         let Entry::Derivation(plain) = self.derivation(FIRST, batch, batches, ALL) else { unreachable!() };
-        let update = Some(Update { from: from.map(|from| from.generation), exclusions });
+        let update = Some(Update { from: from.map(|from| from.generation), exclusions, goes_on: false });
         Entry::Derivation(self.attest(FIRST, seats, Derivation { update, ..plain.statement }))
     }
 

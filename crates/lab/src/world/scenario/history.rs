@@ -1,0 +1,58 @@
+//! Scenarios in which questions about all history are asked of a pool that has retired most of it.
+
+use std::time::Duration;
+
+use super::derived::PARTITION_ROWS;
+use super::{Dice, KeyStep, Retired, RetiringStep, SECOND, Scenario, Step, WIDE_LINE};
+use crate::corrupt::Kind;
+use crate::world::query::Query;
+
+/// Their totals take more than one page.
+const DRIVERS: usize = 18;
+const ASK: Step = Step::Ask(Query::MedianDriver);
+
+fn send(driver: usize, trips: usize) -> [Step; 2] {
+    [Step::Contribute { driver, trips, repeats: 0 }, Step::Settle]
+}
+
+impl Scenario {
+    /// Liars have seats, and other victims may be spared. Gives the latter.
+    fn with_liars(&mut self, liar: Option<Kind>, dice: &mut Dice) -> Vec<usize> {
+        let mut victims = dice.some(self.committee / 3, self.founding_nodes);
+        if let Some(kind) = liar {
+            self.liars.extend(victims.drain(..).map(|node| (node, kind)));
+        }
+        victims
+    }
+
+    /// The median driver is asked as retired drivers come back, withdraw and send again, amid faults and handoffs.
+    /// In the end every fragment is destroyed, and it must still be answered.
+    pub(super) fn history(liar: Option<Kind>, seats: usize, seed: u64, dice: &mut Dice) -> Self {
+        let nodes = if liar.is_some() { seats } else { seats + 1 };
+        let mut scenario =
+            Self { partition_rows: PARTITION_ROWS, ..Self::calm(seats, vec![WIDE_LINE; nodes], SECOND * 60) };
+        let victims = scenario.with_liars(liar, dice);
+        // With an odd seed there is a summary without totals before anything is archived.
+        let first = if seed % 2 == 1 { 28 } else { 4 };
+        scenario.at(Duration::ZERO, (0..DRIVERS).flat_map(|driver| send(driver, first)));
+        scenario.at(Duration::ZERO, (seed % 2 == 1).then_some(Step::AwaitSummary));
+        scenario.at(Duration::ZERO, [Step::Keys(KeyStep::Archive(48, SECOND))]);
+        scenario.at(Duration::ZERO, (0..DRIVERS).step_by(2).flat_map(|driver| send(driver, 4)));
+        scenario.at(Duration::ZERO, victims.iter().map(|&node| Step::BackUp(node)));
+        scenario.at(Duration::ZERO, [Step::Retiring(RetiringStep::Await(Retired::Destroyed)), ASK, Step::Settle]);
+
+        scenario.at(Duration::ZERO, [0, 1, 0, DRIVERS].into_iter().flat_map(|driver| send(driver, 3)).chain([ASK]));
+        scenario.strike(seed / 2 % 4, victims, dice);
+        let later = SECOND * 10;
+        scenario.at(later, [Step::Settle, Step::Withdraw(0), Step::Withdraw(3), Step::Settle, ASK, Step::Settle]);
+        scenario.at(later, send(3, 5).into_iter().chain([ASK, Step::AwaitDraw, ASK]));
+        scenario.at(later, [5, 3, 6, 5].into_iter().flat_map(|driver| send(driver, 12)));
+        scenario.at(
+            later,
+            [ASK, Step::Settle, Step::Retiring(RetiringStep::Check), Step::AskOfFirstVersion(Query::MedianDriver)],
+        );
+        scenario.at(later, send(7, 2).into_iter().chain([Step::Retiring(RetiringStep::LoseFragments)]));
+        scenario.at(later, [ASK, Step::Ask(Query::Medians), Step::Settle]);
+        scenario
+    }
+}
