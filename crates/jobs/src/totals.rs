@@ -36,6 +36,7 @@ impl Post {
             .expect("partitions never go away")
             .boundary_for(self.work.began_ms)
             .clone();
+        let job = self.work.id.0;
         let find = move || {
             let (exclusions, retired) = (current.state.exclusions(), (0..boundary.batches()).into());
             let batches = Ranges::from_iter(version.batches.iter().map(|saved| saved.number));
@@ -45,6 +46,8 @@ impl Post {
             let mut whole = exclusions.differing(seat.range, boundary.position, [summary.exclusions, position]);
             let changing = Changing::new(&seat, figures, roll, summary);
             whole.extend(changing.unserved(&seat, &difference));
+            let [added, subtracted] = [&difference.added, &difference.subtracted].map(Selection::rows);
+            tracing::info!(?job, added, subtracted, whole = whole.len(), "reading drivers' totals");
             Differing { changing, difference, whole }
         };
         blocking(find).await

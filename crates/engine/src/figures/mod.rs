@@ -187,7 +187,7 @@ fn tests_read_no_rate(table: &Table, mut circuit: Circuit) -> bool {
 
 impl Circuit {
     /// One whose rows are figures, and which knows some spellings of their rate.
-    fn on_figures<'a>(subject: Subject, rate: Rate, spellings: impl Iterator<Item = &'a Expr>) -> Self {
+    pub(crate) fn on_figures<'a>(subject: Subject, rate: Rate, spellings: impl Iterator<Item = &'a Expr>) -> Self {
         let stored = |columns: Range<usize>| Vec::from_iter(columns.map(|column| Wire::of(Source::Stored(column))));
         let buckets = stored(BUCKETS);
         let clamped = Clamped {

@@ -99,15 +99,19 @@ pub(super) fn weights(counting: Counting, radix: usize, block: usize) -> Vec<Vec
 
 /// Each cell's cities, if a table tells trips apart by nothing else.
 pub(super) fn cities_of_cells(table: &Table, schema: &Schema) -> Option<Vec<Vec<usize>>> {
+    cities_of_keys(table, schema)?.iter().map(|cities| among(cities, &table.filter, schema)).collect()
+}
+
+/// The same, whatever its filter.
+pub(super) fn cities_of_keys(table: &Table, schema: &Schema) -> Option<Vec<Vec<usize>>> {
     // A key that has one value tells nothing apart. The only city is such a one.
     let is_constant = |key: &Key| matches!(&key.levels[..], [only] if only.rows == Filter::EVERYTHING);
     let keys = Vec::from_iter(table.grouping.keys().iter().filter(|key| !is_constant(key)));
-    let cells = match &keys[..] {
-        [] => vec![Vec::from_iter(0..schema.places())],
-        [key] => key.cities()?,
-        _ => return None,
-    };
-    cells.iter().map(|cities| among(cities, &table.filter, schema)).collect()
+    match &keys[..] {
+        [] => Some(vec![Vec::from_iter(0..schema.places())]),
+        [key] => key.cities(),
+        _ => None,
+    }
 }
 
 /// Those of some cities that a filter chooses, if it reads nothing else.

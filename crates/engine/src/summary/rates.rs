@@ -3,12 +3,13 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use ledgerline_query::{Filter, Measure, Schema, SummaryPage, Table};
+use ledgerline_query::{Filter, Measure, Rate, Scale, Schema, SummaryPage};
 use ledgerline_sharing::{Field, Fp};
 
-use super::counts::{add_counts, among, cities_of_cells, weights};
+use super::counts::{add_counts, among, cities_of_keys, weights};
 use super::drivers::Part;
 use super::{Read, Reads};
+use crate::circuit::Circuit;
 use crate::enough::{Drivers, Tests};
 use crate::probing::Search;
 use crate::table::TableRound;
@@ -16,10 +17,10 @@ use crate::table::TableRound;
 /// Those of a round that figures serve, by page. `None` if a quantile lies where drivers are not counted by the cent.
 pub(super) fn reads(round: &TableRound, schema: &Schema) -> Option<Reads> {
     let (table, leading, width) = (&round.query.table, schema.summary_pages().len(), schema.rate_pages()[1].width);
-    let (cells, mut reads, mut known) = (cities_of_cells(table, schema)?, Reads::new(), BTreeMap::new());
+    let ((mut choosing, cells), mut reads, mut known) = (Choosing::new(round, schema)?, Reads::new(), BTreeMap::new());
     for Search { cell, measure, counts, floors, block, .. } in &round.searches {
         let Measure::Quantile(quantile) = &table.measures[*measure] else { return None };
-        let rows = with_a_rate(table, &cells[*cell], &quantile.among, schema)?;
+        let rows = choosing.among(&cells[*cell], &quantile.among)?;
         // Some of the digit's values, which begin at some column of a page, and have so many columns each.
         let mut read = |page, (first, unit): (usize, usize), values: std::ops::Range<usize>| {
             let own = known.entry((floors.len(), *block, values.start, values.end)).or_insert_with(|| {
@@ -50,24 +51,39 @@ pub(super) fn reads(round: &TableRound, schema: &Schema) -> Option<Reads> {
 pub(super) fn drivers(round: &TableRound, schema: &Schema) -> Option<Vec<Part>> {
     let table = &round.query.table;
     let (Tests { drivers: Drivers::OfCells(of_cells, of_tests), .. }, _) = round.first.as_ref()? else { return None };
-    let cells = Some(cities_of_cells(table, schema)?).filter(|_| table.small_cities == Default::default())?;
+    let (mut choosing, cells) = Choosing::new(round, schema).filter(|_| table.small_cities == Default::default())?;
     let mut tests = vec![(&table.guard, of_cells)];
     for (test, sums) in of_tests {
         let Measure::Enough(rows) = &table.measures[*test] else { return None };
         tests.push((rows, sums));
     }
     let by_cell = tests.into_iter().flat_map(|(rows, sums)| cells.iter().zip(sums).map(move |it| (rows, it)));
-    by_cell
-        .map(|(rows, (cities, sums))| Some((with_a_rate(table, cities, rows, schema)?, Fp::ONE, sums.start)))
-        .collect()
+    by_cell.map(|(rows, (cities, sums))| Some((choosing.among(cities, rows)?, Fp::ONE, sums.start))).collect()
 }
 
-/// Those of some cities that a filter chooses, if besides it asks only that a ranked rate is not NULL. No figure's is.
-fn with_a_rate(table: &Table, cities: &[usize], filter: &Filter, schema: &Schema) -> Option<Vec<usize>> {
-    let is_known = |measure: &Measure| matches!(measure, Measure::Quantile(it) if it.of.known() == *filter);
-    match filter {
-        _ if table.measures.iter().any(is_known) => Some(cities.into()),
-        Filter::All(all) => all.iter().try_fold(cities.to_vec(), |cities, it| with_a_rate(table, &cities, it, schema)),
-        _ => among(cities, filter, schema),
+/// Tells which cities' drivers a table's filters choose, if they ask nothing else of a figure than that there is one.
+struct Choosing<'a> {
+    circuit: Circuit,
+    schema: &'a Schema,
+}
+
+impl<'a> Choosing<'a> {
+    /// With each cell's cities.
+    fn new(round: &TableRound, schema: &'a Schema) -> Option<(Self, Vec<Vec<usize>>)> {
+        let (table, subject) = (&round.query.table, round.query.reading.preparation.circuit.subject.clone());
+        let ranked =
+            table.measures.iter().filter_map(|it| if let Measure::Quantile(it) = it { Some(&it.of) } else { None });
+        let mut own = Self { circuit: Circuit::on_figures(subject, Rate::Net, ranked), schema };
+        let cells =
+            cities_of_keys(table, schema)?.iter().map(|it| own.among(it, &table.filter)).collect::<Option<_>>()?;
+        Some((own, cells))
+    }
+
+    fn among(&mut self, cities: &[usize], filter: &Filter) -> Option<Vec<usize>> {
+        match filter {
+            Filter::All(all) => all.iter().try_fold(cities.to_vec(), |cities, it| self.among(&cities, it)),
+            Filter::Within(Scale::City, _) => among(cities, filter, self.schema),
+            _ => (self.circuit.filter(filter).is_present() && !self.circuit.is_too_wide).then(|| cities.into()),
+        }
     }
 }

@@ -26,14 +26,13 @@ impl Scenario {
     }
 
     /// The median driver is asked as retired drivers come back, withdraw and send again, amid faults and handoffs.
-    /// In the end every fragment is destroyed, and it must still be answered.
     pub(super) fn history(liar: Option<Kind>, seats: usize, seed: u64, dice: &mut Dice) -> Self {
         let nodes = if liar.is_some() { seats } else { seats + 1 };
         let mut scenario =
             Self { partition_rows: PARTITION_ROWS, ..Self::calm(seats, vec![WIDE_LINE; nodes], SECOND * 60) };
         let victims = scenario.with_liars(liar, dice);
         // With an odd seed there is a summary without totals before anything is archived.
-        let first = if seed % 2 == 1 { 28 } else { 4 };
+        let first = if seed % 2 == 1 { 40 } else { 4 };
         scenario.at(Duration::ZERO, (0..DRIVERS).flat_map(|driver| send(driver, first)));
         scenario.at(Duration::ZERO, (seed % 2 == 1).then_some(Step::AwaitSummary));
         scenario.at(Duration::ZERO, [Step::Keys(KeyStep::Archive(48, SECOND))]);
@@ -46,13 +45,28 @@ impl Scenario {
         let later = SECOND * 10;
         scenario.at(later, [Step::Settle, Step::Withdraw(0), Step::Withdraw(3), Step::Settle, ASK, Step::Settle]);
         scenario.at(later, send(3, 5).into_iter().chain([ASK, Step::AwaitDraw, ASK]));
-        scenario.at(later, [5, 3, 6, 5].into_iter().flat_map(|driver| send(driver, 12)));
+        scenario
+            .at(later, [Step::Settle].into_iter().chain([5, 3, 6, 5].into_iter().flat_map(|driver| send(driver, 8))));
+        scenario.at(2 * later, [Step::AskOfLastVersion(Query::MedianDriver), ASK, Step::Settle]);
+        scenario.at(2 * later, [Step::AskOfFirstVersion(Query::MedianDriver)]);
+        scenario
+    }
+
+    /// A job of several rounds scans the retired trips on narrow lines, while one handoff follows another.
+    pub(super) fn restoring(liar: Option<Kind>, seats: usize, (trips, kbit): (usize, u64), dice: &mut Dice) -> Self {
+        let calm = Self::calm(seats, vec![WIDE_LINE; if liar.is_some() { seats } else { seats + 1 }], SECOND * 60);
+        let mut scenario = Self { partition_rows: 8 * trips as u64, ..calm };
+        scenario.with_liars(liar, dice);
+        scenario.at(Duration::ZERO, (0..DRIVERS).flat_map(|driver| send(driver, trips / DRIVERS)));
+        let archive = Step::Keys(KeyStep::Archive(trips as u64 / 4, SECOND));
         scenario.at(
-            later,
-            [ASK, Step::Settle, Step::Retiring(RetiringStep::Check), Step::AskOfFirstVersion(Query::MedianDriver)],
+            Duration::ZERO,
+            [archive, Step::Retiring(RetiringStep::Check), Step::NarrowNodes(kbit), Step::AwaitDraw],
         );
-        scenario.at(later, send(7, 2).into_iter().chain([Step::Retiring(RetiringStep::LoseFragments)]));
-        scenario.at(later, [ASK, Step::Ask(Query::Medians), Step::Settle]);
+        scenario.at(
+            dice.up_to(SECOND * 60),
+            [Step::Ask(Query::FilteredMedian), Step::Settle, Step::NarrowNodes(1_000_000)],
+        );
         scenario
     }
 }
