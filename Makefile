@@ -185,7 +185,7 @@ check-privacy:
 
 # The other tests that are too slow for `make test`.
 check-slow:
-	cargo test --workspace --locked --no-fail-fast --test trials --test hostile --test network --test world -- --ignored
+	cargo test --workspace --locked --no-fail-fast --test trials --test hostile --test history --test network --test world -- --ignored
 	ulimit -n 8192; cargo test --workspace --locked --test council -- --ignored --test-threads 1 --nocapture
 
 # The narrow orders of events that once broke a promise. They need what the ordeals do.

@@ -34,8 +34,10 @@ impl Post {
         };
         let archives = self.work.node.replica().current().state.partitions().any(|it| it.archive().has_begun());
         let is_large = archives || self.work.node.network().summarises(self.work.version.extent.rows);
-        let (looks_up, rates) =
-            self.work.compute(move || ([is_large && job.reads_summary(), job.reads_totals()], job.reads_figures())).await;
+        let (looks_up, rates) = self
+            .work
+            .compute(move || ([is_large && job.reads_summary(), job.reads_totals()], job.reads_figures()))
+            .await;
         let view = |current: &Snapshot| {
             let summary = self.summary(current, looks_up);
             self.sits(current).then(|| (self.work.tree(current), summary, self.figures(current, &rates)))

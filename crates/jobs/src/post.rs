@@ -152,7 +152,8 @@ impl Post {
         let ((seat, uncut), round) = (uncut.expect("the post holds the sender"), leg.round.clone());
         let has_totals = summary.as_ref().is_some_and(|it| it.has_totals(self.work.format.schema()));
         let lookup = move |it: &Round| it.lookup().or_else(|| has_totals.then(|| it.lookup_of_drivers())?).cloned();
-        let (limit, lookup, figures) = self.work.compute(move || (round.limit(), lookup(&round), held.read_by(&round))).await;
+        let (limit, lookup, figures) =
+            self.work.compute(move || (round.limit(), lookup(&round), held.read_by(&round))).await;
         let has_its_pages =
             |summary: &Summary| lookup.as_ref().is_some_and(|it| it.pages().all(|page| page < summary.pages));
         let mut summary = summary.filter(|summary| has_its_pages(summary) && self.work.reads_all());

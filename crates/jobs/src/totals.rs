@@ -15,7 +15,6 @@ use ledgerline_seat::{Difference, Seat, Selection};
 
 use super::post::Post;
 use super::restoring::Retired;
-use crate::blocking;
 
 /// How a version differs from a summary that has totals.
 pub(super) struct Differing {
@@ -50,7 +49,7 @@ impl Post {
             tracing::info!(?job, added, subtracted, whole = whole.len(), "reading drivers' totals");
             Differing { changing, difference, whole }
         };
-        blocking(find).await
+        self.work.compute(find).await
     }
 }
 

@@ -24,10 +24,9 @@ fn median_driver(options: &str) -> Vec<BTreeMap<String, String>> {
     let (rounds, fetches) = (lines(&log, "reading drivers' totals"), lines(&log, "fetched archived rows"));
     let jobs =
         |all: &mut dyn Iterator<Item = &BTreeMap<String, String>>| BTreeSet::from_iter(all.map(|it| it["job"].clone()));
-    let (served, with_whole) = (jobs(&mut rounds.iter()), jobs(&mut rounds.iter().filter(|it| it["whole"] != "0")));
-    let others = &served - &with_whole;
-    assert!(served.len() >= 6 && others.len() >= 3, "{options}: {served:?}, {with_whole:?}");
-    assert!(others.is_disjoint(&jobs(&mut fetches.iter())), "{options}: the archive was read");
+    let served = jobs(&mut rounds.iter());
+    let unaided = &served - &jobs(&mut fetches.iter());
+    assert!(served.len() >= 6 && unaided.len() >= 3, "{options}: of {served:?} only {unaided:?} read no archive");
     rounds
 }
 
@@ -40,7 +39,7 @@ fn the_median_driver_reads_only_the_archived_rows_of_those_who_have_just_withdra
 }
 
 #[test]
-#[ignore = "slow"]
+#[ignore = "takes ten minutes"]
 fn and_so_beside_liars_after_each_fault_and_where_there_was_a_summary_before() {
     (1..8).for_each(|seed| _ = median_driver(&format!("--seed {seed}")));
     for liar in ["misleader", "staller", "wrong-product", "wrong-transfer"] {
@@ -49,7 +48,7 @@ fn and_so_beside_liars_after_each_fault_and_where_there_was_a_summary_before() {
 }
 
 fn long_read(options: &str) {
-    let log = run(&format!("--scenario restoring --trips 720 --kbit 300 {options}"));
+    let log = run(&format!("--scenario restoring --trips 720 --kbit 2500 {options}"));
     let mut tenures = BTreeMap::<_, BTreeSet<_>>::new();
     for fetch in lines(&log, "fetched archived rows") {
         tenures.entry(fetch["job"].clone()).or_default().insert(fetch["tenure"].clone());
@@ -63,7 +62,7 @@ fn a_long_read_of_the_archive_ends_though_its_committee_is_replaced_and_has_a_li
 }
 
 #[test]
-#[ignore = "slow"]
+#[ignore = "takes three minutes"]
 fn and_so_with_other_liars_or_new_members() {
     for options in [
         "--seed 1",

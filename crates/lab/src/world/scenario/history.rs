@@ -58,13 +58,14 @@ impl Scenario {
         let mut scenario = Self { partition_rows: 8 * trips as u64, ..calm };
         scenario.with_liars(liar, dice);
         scenario.at(Duration::ZERO, (0..DRIVERS).flat_map(|driver| send(driver, trips / DRIVERS)));
+        // The job is asked just before the next draw.
         let archive = Step::Keys(KeyStep::Archive(trips as u64 / 4, SECOND));
         scenario.at(
             Duration::ZERO,
             [archive, Step::Retiring(RetiringStep::Check), Step::NarrowNodes(kbit), Step::AwaitDraw],
         );
         scenario.at(
-            dice.up_to(SECOND * 60),
+            SECOND * 52 + dice.up_to(SECOND * 5),
             [Step::Ask(Query::FilteredMedian), Step::Settle, Step::NarrowNodes(1_000_000)],
         );
         scenario
