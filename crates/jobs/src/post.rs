@@ -264,7 +264,7 @@ impl Post {
                             let read = (&version, retired.as_ref());
                             let mut cuts = it.cut(packs, read, counts, limit);
                             lasting = cuts.len();
-                            cuts.extend(it.cut_round(packs, (&around, exclusions), read, [&counts, &is_old]));
+                            cuts.extend(it.cut_round(packs, (&around, exclusions), read, (counts, is_old)));
                             return Some(cuts);
                         }
                         let mut cuts = cut_around(packs, &around, (&version, position, below), is_old, limit)?;

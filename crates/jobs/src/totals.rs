@@ -82,7 +82,7 @@ impl Differing {
         packs: (&Seat, &Ranges),
         ((summary, lookup), exclusions): (&(Summary, Arc<Lookup>), &Exclusions),
         (version, retired): (&Selection, Option<&Retired>),
-        [counts, is_old]: [&dyn Fn(Position, &PublicKey) -> bool; 2],
+        (counts, is_old): (impl Fn(Position, &PublicKey) -> bool, impl Fn(Position, &PublicKey) -> bool),
     ) -> Vec<Cut> {
         let pages = lookup.pages().map(|page| summary.page(page).number()).collect();
         let mut cuts = vec![Cut::without_rows(pages).being(Term::LookedUp(lookup.clone()))];
