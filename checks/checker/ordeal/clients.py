@@ -18,7 +18,7 @@ from ..network import PATIENCE
 from ..node import Node
 from ..stage import Stuck
 from .oracle import COLUMNS
-from .questions import CENSUS, MEDIANS, STANDARD, question
+from .questions import CENSUS, MEDIAN_DRIVER, MEDIANS, STANDARD, question
 
 CITIES = {"new-york": 40, "chicago": 20, "seattle": 10, "miami": 5, "denver": 2, "honolulu": 0.7}
 PLATFORMS = {"uber": 50, "lyft": 35, "doordash": 14, "grubhub": 1}
@@ -113,10 +113,13 @@ class Run:
         self.idle = list(self.drivers)
         self.look()
 
+    def approved(self, asked, **how):
+        sign = lambda job: [self.approve(job, key) for key in self.groups[:2]]  # noqa: E731
+        return self.ask(asked, self.analysts[0], on_held=lambda job: self.helpers.submit(self.guarded, sign, job), **how)
+
     def census(self, whole=False, **how):
         """Whether one was answered and shown. It may be withheld for too few new drivers, and so may single columns."""
-        sign = lambda job: [self.approve(job, key) for key in self.groups[:2]]  # noqa: E731
-        out = self.ask(CENSUS, self.analysts[0], on_held=lambda job: self.helpers.submit(self.guarded, sign, job), **how)
+        out = self.approved(CENSUS, **how)
         rows = out["exit"] == 0 and out["lines"][-1]["rows"]
         return bool(rows) and not (whole and None in rows[0])
 
@@ -276,6 +279,8 @@ class Run:
         if self.lull.is_set():
             return
         asked, version, own = question(rng), None, random.Random(rng.random())
+        if self.o.indexed_rows and rng.random() < 0.2:
+            asked = MEDIAN_DRIVER
         manner = weighted(rng, {"wait": 55, "detach": 10, "die": 8, "cancel": 10, "regret": 8, "hasty": 5, "meddle": 2, "outsider": 1})
         if asked["class"] in STANDARD and self.versions and rng.random() < 0.4:
             version = rng.choice(self.versions[-rng.choice([5, 40, 1000]) :])

@@ -62,8 +62,8 @@ def table(question, trips):
         if question["of_drivers"]:
             totals = defaultdict(lambda: [0, 0])
             for it in rows:
-                totals[it["driver"]][0] += it["pay"]
-                totals[it["driver"]][1] += it["duration_s"] + it["wait_s"]
+                totals[it["driver"]][0] += 1000 * it["pay"] - question.get("cost", 0) * it["distance_m"]
+                totals[it["driver"]][1] += 1000 * (it["duration_s"] + it["wait_s"])
             new = {it["driver"] for it in rows if it["is_new"]}
             rows = [{"driver": name, "is_new": name in new, "rate": 3600 * pay // seconds} for name, (pay, seconds) in totals.items()]
         is_audited = question["class"] in ("review", "census")

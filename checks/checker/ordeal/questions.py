@@ -13,17 +13,19 @@ def condition(column, test, value):
     return f"started_at::DATE {test} {value!r}" if column == "day" else f"{column} {test} {value!r}"
 
 
-def query(kind, aggregates, keys=(), where=(), of_drivers=False):
+def query(kind, aggregates, keys=(), where=(), of_drivers=False, cost=0):
     spell = {"count": "count(*)", "drivers": "count(DISTINCT driver_id)", "hundreds": "round(count(*), -2)"}
     spell |= {"sum": "sum({})", "avg": "avg({})", "quantile": "quantile_disc({}, {})", "median": "median({})"}
     named = ["hour(started_at)" if key == "hour" else key for key in keys]
     source = "trips" + (" WHERE " + " AND ".join(condition(*it) for it in where) if where else "")
     if of_drivers:
         rate = "3600 * sum(base_pay_cents + tip_cents + bonus_cents) // sum(duration_s + wait_s) AS rate"
+        if cost:
+            rate = f"3600 * sum(1000 * (base_pay_cents + tip_cents + bonus_cents) - {cost} * distance_m) // (1000 * sum(duration_s + wait_s)) AS rate"
         source = f"(SELECT {', '.join(['driver_id', *named, rate])} FROM {source} GROUP BY {', '.join(['driver_id', *named])})"
     text = f"SELECT {', '.join(named + [spell[name].format(*rest) for name, *rest in aggregates])} FROM {source}"
     text += f" GROUP BY {', '.join(named)}" if keys else ""
-    return {"class": kind, "args": ["query", text], "aggregates": aggregates, "keys": keys, "where": where, "of_drivers": of_drivers}
+    return {"class": kind, "args": ["query", text], "aggregates": aggregates, "keys": keys, "where": where, "of_drivers": of_drivers, "cost": cost}
 
 
 def regression(kind, response, terms, factor=None, where=()):
@@ -34,6 +36,8 @@ def regression(kind, response, terms, factor=None, where=()):
 
 MEDIANS = query("rates", [["median", "hourly_pay"]], ["city"])
 ROUTINE = [MEDIANS, regression("sums", "base_pay_cents", ["distance_m", "duration_s", "surge_pct"], "platform")]
+# Where trips are archived, the summary serves it.
+MEDIAN_DRIVER = query("review", [["median", "rate"]], ["city"], of_drivers=True, cost=42)
 CENSUS = query("census", [["count"], ["drivers"], *(["sum", it] for it in [*NUMBERS, "hourly_pay"])])
 
 

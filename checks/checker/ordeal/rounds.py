@@ -1,5 +1,6 @@
 """Rounds of faults, and what is demanded after each and at the end."""
 
+import itertools
 import os
 import random
 import threading
@@ -11,7 +12,7 @@ from ..inspection import read_logs
 from ..network import PATIENCE
 from ..stage import Stuck
 from .faults import ALONE, BEARABLE, OVERLAPPING, SPOILING, Faults
-from .questions import MEDIANS
+from .questions import MEDIAN_DRIVER, MEDIANS
 
 
 class Ordeal(Faults):
@@ -60,10 +61,11 @@ class Ordeal(Faults):
         """Every partition must retire further rows. That waits for the summary, whose pages give way to jobs for longer than these
         epochs last, so the analysts pause."""
         def has_retired(_):
-            self.settle([self.fresh(rng, self.enrol(rng), count=12)], rng, self.record.now() + PATIENCE)
+            if next(uploads) * 24 < 2 * self.o.indexed_rows:  # which is enough to push all earlier rows out of the window
+                self.settle([self.fresh(rng, self.enrol(rng), count=24)], rng, self.record.now() + PATIENCE)
             return (now := self.look()) and all(it["archived_rows"] > was.setdefault(it["id"], it["archived_rows"]) for it in now["partitions"])
 
-        was = {it["id"]: it["archived_rows"] for it in self.status["partitions"]}
+        was, uploads = {it["id"]: it["archived_rows"] for it in self.status["partitions"]}, itertools.count()
         self.lull.set()
         try:
             return self.demand("P141", "every partition retires further rows", has_retired, PATIENCE + 3 * self.o.epoch)
@@ -142,6 +144,7 @@ class Ordeal(Faults):
                 self.calm(random.Random(rng.random()))
                 if self.o.indexed_rows:
                     self.demand_retirement(random.Random(rng.random()))
+                    self.demand("P17", "the median driver is answered", lambda _: self.approved(MEDIAN_DRIVER, timeout=PATIENCE)["exit"] == 0)
             self.finish(rng)
         except Stuck:
             print("the network is stuck", flush=True)
