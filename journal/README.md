@@ -123,6 +123,7 @@ One file for each decision: the problem, the options that were tried, their numb
 - [Summaries: a median that does not read old rows](summaries.md)
 - [Never without a summary](standing-summaries.md)
 - [Running figures for the median driver](running-figures.md)
+- [The median driver over all history](drivers-totals.md)
 - [Pay by driver and week](sparse-rollups.md)
 - [Testing privacy](testing-privacy.md)
 - [The archive's cipher](archive-cipher.md)

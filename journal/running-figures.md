@@ -80,5 +80,4 @@ any cities that the logbooks may be in, so it is at least the lesser of a driver
 | four figures a driver, opening whether any driver has a fifth city | 0.1 GB | 150,000 rows |
 
 The last opens more than today. The one before is the way, and is made of just the differences that are stored now: add each row group's to the counts, and its sums to the drivers'.
-It takes about 5,800 products a figure, or 0.4 Mbit/s (c). Its counts cannot be given zeros, so they must be pages of the summary, with its generations and its erasure. It is not built.
-Until it is, the median driver over archived rows is like any other question about them.
+It takes about 5,800 products a figure, or 0.4 Mbit/s (c). Its counts cannot be given zeros, so they must be pages of the summary, with its generations and its erasure. [It was built later](drivers-totals.md), without the stored figures.

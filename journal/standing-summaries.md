@@ -93,7 +93,7 @@ would be read as one, so the cell is withheld, with that reason.
 
 - **A least duration, and net pay.** The standard questions have six least durations and four kinds of pay, and each pair would be a summary of its own: 42 MB and 1.5 Mbit/s a node, of a budget of 20. None was obviously the usual one.
 - **Variances in a large pool.** Their circuit splits each row's square under a mask, which the lookup cannot follow. The summary has the two places that it would need.
-- **Decrypting once for all pages.** Each page decrypts and unpacks its own retired rows, so they cost about seven times what the plan assumed (c). That is minutes for a withdrawal, but a summary that is lost or split takes
+- **Decrypting once for all pages,** which was [built later](drivers-totals.md#stages). Each page decrypts and unpacks its own retired rows, so they cost about seven times what the plan assumed (c). That is minutes for a withdrawal, but a summary that is lost or split takes
   about as long to make again as its trips took to come. Giving the halves of a split S - R and R would avoid that for splits, and needs a rule that ties their losses together.
 - **A petition** to give up a confirmed generation that t+1 members are said to hold and cannot rescue. It takes damage to one page at over t honest members, and liars among the rest. Release would then wait for ever.
 - **Former sharings** of its pages are not kept, so a holder that was passed over as silent is of no use when it comes back.

@@ -160,6 +160,8 @@ fn estimate(
     let link = if is_local(client) { Link::LOOPBACK } else { Link::HOME };
     let own = std::thread::available_parallelism().ok().filter(|_| is_local(client));
     let cores = own.map_or(CORES_A_NODE * committee * partitions.max(1), usize::from);
+    let has_totals = |it: &Partition| it.summary(state.roster()).is_some_and(|it| it.has_totals(job.schema()));
+    let totalled = if state.partitions().all(has_totals) && job.reads_totals() { summarised(state) } else { 0.0 };
     let pool = Pool {
         logbooks: extent.logbooks,
         partitions,
@@ -168,7 +170,7 @@ fn estimate(
         link,
         stock,
         derived: having(state, &job.derived_sets(), status::derived_record),
-        figured: having(state, &job.reads_figures().into_iter().collect(), status::figures_record),
+        figured: having(state, &job.reads_figures().into_iter().collect(), status::figures_record).max(totalled),
         summarised: summarised(state),
     };
     let unpacking = job.estimate_unpacking(pool, packed_rows(state, extent));

@@ -21,13 +21,16 @@ use super::summing::Summing;
 use super::tree::Tree;
 use super::work::{Work, supervise};
 
+/// What a round is cut around, and whom its total goes to.
+type View = (Tree, Option<Summary>, HeldFigures);
+
 impl Post {
     pub(crate) async fn play(self: Arc<Self>, seating: Arc<Seating>, orders: mpsc::Receiver<Order>, pace: Pace) {
         let Ok(job) = self.work.plan().await.cloned() else { return };
         let (post, seating, orders) = (&self, &seating, &tokio::sync::Mutex::new(orders));
-        let sit = |view: Option<(Tree, Option<Summary>, HeldFigures)>| async move {
-            if let Some(view) = view {
-                post.find_rows(seating).await;
+        let sit = |view: Option<(u64, View)>| async move {
+            if let Some((boundary, view)) = view {
+                post.find_rows(seating, boundary).await;
                 post.stopwatch.end(0, Phase::Start);
                 post.sit(view, &mut *orders.lock().await, pace).await;
             }
@@ -40,18 +43,15 @@ impl Post {
             .await;
         let view = |current: &Snapshot| {
             let summary = self.summary(current, looks_up);
-            self.sits(current).then(|| (self.work.tree(current), summary, self.figures(current, &rates)))
+            // A retirement by force moves the boundary under a running job.
+            self.sits(current)
+                .then(|| (self.boundary(current), (self.work.tree(current), summary, self.figures(current, &rates))))
         };
         tokio::join!(self.work.whenever(view, sit), partial_sum::relay(&self));
     }
 
     /// Sums the log's last round, and any other that it is ordered to.
-    async fn sit(
-        self: &Arc<Self>,
-        (tree, summary, figures): (Tree, Option<Summary>, HeldFigures),
-        orders: &mut mpsc::Receiver<Order>,
-        pace: Pace,
-    ) {
+    async fn sit(self: &Arc<Self>, (tree, summary, figures): View, orders: &mut mpsc::Receiver<Order>, pace: Pace) {
         let (mut rounds, mut tasks) = (BTreeMap::<u32, Arc<Notify>>::new(), JoinSet::new());
         let first = self.work.last_logged();
         let mut unseen = first;

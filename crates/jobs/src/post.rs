@@ -47,7 +47,7 @@ pub(super) struct Post {
     pub(crate) stopwatch: Arc<Stopwatch>,
     /// Whether the job was running before the committee sat, so that another may have summed some of it.
     pub(crate) is_heir: bool,
-    uncut: watch::Sender<Option<(Arc<Seat>, Arc<Uncut>)>>,
+    uncut: watch::Sender<Option<Found>>,
     /// Each cut of the whole version that a round has needed.
     rows: tokio::sync::Mutex<Vec<(Limits, Arc<Rows>)>>,
     /// The retired uploads that its rounds have needed.
@@ -67,6 +67,9 @@ type Results = Arc<[Arc<Slot<Stowed<Summed>>>]>;
 
 /// The partition's rows in the job's version, once the committee sits.
 type Uncut = dyn Fn(ChunkLimit, Option<Around>, Option<ReadFigures>, Option<Retired>) -> Rows + Send + Sync;
+
+/// Those, with their seat and the boundary that they begin at.
+type Found = (Arc<Seat>, u64, Arc<Uncut>);
 
 /// A summary and how a round reads it. If that ranks drivers, also how their logbooks differ from the version's.
 type Around = ((Summary, Arc<Lookup>), Option<Differing>);
@@ -149,7 +152,7 @@ impl Post {
     /// Waits until the committee has sat, and cuts its rows for a round: around a summary or figures, if the round can read those.
     pub(crate) async fn rows(&self, leg: &Leg, summary: Option<Summary>, held: HeldFigures) -> Arc<Rows> {
         let uncut = self.uncut.subscribe().wait_for(Option::is_some).await.ok().and_then(|uncut| uncut.clone());
-        let ((seat, uncut), round) = (uncut.expect("the post holds the sender"), leg.round.clone());
+        let ((seat, _, uncut), round) = (uncut.expect("the post holds the sender"), leg.round.clone());
         let has_totals = summary.as_ref().is_some_and(|it| it.has_totals(self.work.format.schema()));
         let lookup = move |it: &Round| it.lookup().or_else(|| has_totals.then(|| it.lookup_of_drivers())?).cloned();
         let (limit, lookup, figures) =
@@ -223,8 +226,8 @@ impl Post {
         }
     }
 
-    pub(crate) async fn find_rows(&self, seating: &Seating) {
-        while self.uncut.borrow().is_none() {
+    pub(crate) async fn find_rows(&self, seating: &Seating, below: u64) {
+        while self.uncut.borrow().as_ref().is_none_or(|found| found.1 != below) {
             let Some(seat) = seating.get(self.partition).await.filter(|seat| seat.tenure.number == self.tenure) else {
                 tokio::time::sleep(REPEAT).await;
                 continue;
@@ -234,15 +237,16 @@ impl Post {
             let current = self.work.node.replica().current();
             let packed =
                 current.state.partition(self.partition).map(|it| it.packed_for(self.work.began_ms)).unwrap_or_default();
-            let (days, below) = (self.work.bounds().0, self.boundary(&current));
-            let is_read = current.state.saved_on(days, position);
+            let is_read = current.state.saved_on(self.work.bounds().0, position);
             version.batches.retain(move |batch| batch.number >= below && is_read(batch.position));
             let sampling = self.work.sampling.clone();
             if !sampling.is_whole() {
                 version = version.only(|saved, driver| sampling.reads(saved, driver));
             }
+            self.rows.lock().await.clear();
             self.uncut.send_replace(Some((
                 seat.clone(),
+                below,
                 Arc::new(move |limit, around, figures, retired| {
                     let may_repeat =
                         |it: &PublicKey| version.bereft.contains(it) || current.state.may_repeat(position, it);

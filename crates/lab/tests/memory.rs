@@ -25,11 +25,13 @@ fn pool(reviewers: u32) -> Rehearsal {
         pool.contribute(&driver.to_string(), &Vec::from_iter((0..40).map(|_| dice.trip()))).unwrap();
     }
     pool.derive();
-    pool.meter = |declared, attempt| {
-        let held = allocation_counter::measure(attempt).bytes_max as usize / MEMBERS;
-        ATTEMPTS.with_borrow_mut(|attempts| attempts.push([declared, held]));
-    };
+    pool.meter = meter;
     pool
+}
+
+fn meter(declared: usize, attempt: &mut dyn FnMut()) {
+    let held = allocation_counter::measure(attempt).bytes_max as usize / MEMBERS;
+    ATTEMPTS.with_borrow_mut(|attempts| attempts.push([declared, held]));
 }
 
 fn check(reviewers: u32, questions: impl IntoIterator<Item = Question>) {
@@ -67,6 +69,19 @@ fn tables_hold_little_more_than_they_declare() {
          FROM trips WHERE year(started_at) = 2024 GROUP BY driver_id, week) GROUP BY week",
     ];
     check(0, tables.map(sql));
+}
+
+#[test]
+fn counting_drivers_by_their_rates_holds_little_more_than_it_declares() {
+    let mut pool = Rehearsal::new(&oracle::schema().with_spare(500).unwrap());
+    for driver in 0..300 {
+        pool.contribute(&driver.to_string(), &[oracle::paying(1000 + driver, oracle::CITIES[0])]).unwrap();
+    }
+    pool.meter = meter;
+    pool.count_drivers(&[(0..300, true)]);
+    for [declared, held] in ATTEMPTS.take() {
+        assert!((1..declared * 3 / 2 + MB).contains(&held), "{held} bytes for {declared}");
+    }
 }
 
 #[test]

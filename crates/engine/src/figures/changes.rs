@@ -18,6 +18,8 @@ use crate::{ChunkLimit, Run, STANDING_SEED, points};
 
 /// An attempt holds only a few elements for each.
 const MOST_ROWS: usize = 1 << 17;
+/// With 512 places, two attempts' logbooks are then counted in one.
+const MOST_LOGBOOKS: usize = 600;
 
 /// Some drivers' columns in the [pages of totals](ledgerline_query::PageKind::Totals).
 pub type Totals = BTreeMap<Digest, Shares>;
@@ -54,16 +56,16 @@ impl ChangeCircuit {
         Self { figures: FigureCircuit::new(format, Rate::Net), places: format.schema().places() }
     }
 
-    /// The elements that an attempt holds for a logbook. They are proved, and let go of, between its stages.
-    fn held(&self) -> usize {
-        let to_move = 2 * self.places * HELD_FOR_AN_OUTPUT + 3 * self.places * HELD_FOR_A_TERM;
-        let to_divide = 2 * (self.figures.held(false) + Changed::HELD_FOR_A_FIGURE);
-        4 * self.places + to_move.max(to_divide)
+    /// The elements that an attempt holds for some logbooks, of which so many are added to totals, and for so many figures.
+    /// What it has multiplied is proved, and let go of, before it divides.
+    fn held(&self, logbooks: usize, added: usize, figures: usize) -> usize {
+        let to_pick = self.places * (3 * HELD_FOR_A_TERM * logbooks + 2 * HELD_FOR_AN_OUTPUT * added);
+        4 * self.places * logbooks + to_pick.max(figures * (self.figures.held(false) + Changed::HELD_FOR_A_FIGURE))
     }
 
     /// How much one attempt may take. If it keeps its `drivers` whole, a longer one is in pieces.
     pub fn limit(&self, keeps_drivers_whole: bool) -> ChunkLimit {
-        let runs = (BUDGET_WITH_MASKS / self.held()).max(1);
+        let runs = (BUDGET_WITH_MASKS / self.held(1, 1, 2)).clamp(1, MOST_LOGBOOKS);
         ChunkLimit {
             rows: MOST_ROWS,
             runs,
@@ -77,9 +79,14 @@ impl ChangeCircuit {
         }
     }
 
-    /// Roughly how many bytes an attempt at so many logbooks holds.
+    /// Roughly how many bytes an update's attempt at so many logbooks holds.
     pub fn memory(&self, logbooks: usize) -> usize {
-        (logbooks * self.held()).min(BUDGET_WITH_MASKS) * size_of::<Fp>()
+        self.held(logbooks, logbooks, 2 * logbooks) * size_of::<Fp>()
+    }
+
+    /// The same for a job's, at so many figures of so many drivers.
+    pub fn memory_of_figures(&self, figures: usize, drivers: usize) -> usize {
+        self.held(figures, figures - drivers, figures).min(BUDGET_WITH_MASKS) * size_of::<Fp>()
     }
 
     /// How many masks it spends on so many figures.

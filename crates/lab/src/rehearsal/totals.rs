@@ -29,34 +29,40 @@ impl Rehearsal {
             let own =
                 Totals::from_iter(runs.iter().filter_map(|it| Some((it.driver, totals.get(&it.driver)?.clone()))));
             let Ok(changes) = circuit.load((&runs, is_added), column, city);
-            let opened = stage.perform(
-                vec![(circuit.clone(), changes, own); self.committee],
-                |(circuit, changes, totals), cx| {
-                    Box::pin(async move {
-                        assert!(circuit.are_marked(cx, totals).await?, "each driver has its own totals");
-                        let made = circuit.run(cx, changes.clone(), totals.clone()).await?;
-                        cx.open(&made).await
-                    })
-                },
-                &mut Traffic::default(),
-            );
+            let mut opened = Vec::new();
+            (self.meter)(circuit.memory(runs.len()), &mut || {
+                opened = stage.perform(
+                    vec![(circuit.clone(), changes.clone(), own.clone()); self.committee],
+                    |(circuit, changes, totals), cx| {
+                        Box::pin(async move {
+                            assert!(circuit.are_marked(cx, totals).await?, "each driver has its own totals");
+                            let made = circuit.run(cx, changes.clone(), totals.clone()).await?;
+                            cx.open(&made).await
+                        })
+                    },
+                    &mut Traffic::default(),
+                )
+            });
             let made = opened[0].to_vec();
             totals.extend(Changed { runs: &runs, made: &made }.totals(schema.places()).map(|it| (it.0, it.1.into())));
             all.push((runs, made));
         }
-        let all = Arc::new(all);
+        let (logbooks, all) = (all.iter().map(|it| it.0.len()).sum(), Arc::new(all));
         let pages = schema.rate_pages().into_iter().map(|page| {
-            let opened = stage.perform(
-                vec![(page, all.clone()); self.committee],
-                |(page, all), cx| {
-                    Box::pin(async move {
-                        let all = Vec::from_iter(all.iter().map(|(runs, made)| Changed { runs, made }));
-                        let counts = Changed::count(cx, *page, &all).await?;
-                        cx.open(&counts).await
-                    })
-                },
-                &mut Traffic::default(),
-            );
+            let mut opened = Vec::new();
+            (self.meter)(Changed::memory(page, logbooks), &mut || {
+                opened = stage.perform(
+                    vec![(page, all.clone()); self.committee],
+                    |(page, all), cx| {
+                        Box::pin(async move {
+                            let all = Vec::from_iter(all.iter().map(|(runs, made)| Changed { runs, made }));
+                            let counts = Changed::count(cx, *page, &all).await?;
+                            cx.open(&counts).await
+                        })
+                    },
+                    &mut Traffic::default(),
+                )
+            });
             Shares::from(&opened[0][..])
         });
         (pages.collect(), totals)

@@ -144,9 +144,9 @@ impl Summaries {
 }
 
 impl Parameters {
-    /// How many drivers have their totals in one page.
+    /// How many drivers have their totals in one page. It is fewer only in toy partitions, which then have several pages too.
     pub fn drivers_a_page(&self) -> usize {
-        (self.row_group_rows() as usize / 2).clamp(8, 2048)
+        (self.row_group_rows().pow(2) as usize / 64).clamp(8, 2048)
     }
 }
 

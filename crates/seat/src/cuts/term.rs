@@ -74,7 +74,7 @@ impl Term {
     pub fn memory(&self) -> usize {
         match self {
             Self::Recent { chains, .. } => chains.held * size_of::<Fp>(),
-            Self::Changed { change, .. } => change.circuit.memory(change.figures),
+            Self::Changed { change, .. } => change.circuit.memory_of_figures(change.figures, change.drivers),
             _ => 0,
         }
     }

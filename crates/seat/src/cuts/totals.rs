@@ -19,8 +19,9 @@ pub struct Change {
     columns: Columns,
     /// The logbooks that are added or subtracted. Without any, the figures are all that those columns have.
     logbooks: Option<Cut>,
-    /// How many figures that makes.
+    /// How many figures that makes, and of how many drivers.
     pub(super) figures: usize,
+    pub(super) drivers: usize,
 }
 
 /// Cuts one round's changes.
@@ -130,7 +131,8 @@ impl Changing {
     /// `drivers` has each figure's.
     fn change(&self, drivers: &[Digest], logbooks: Option<Cut>) -> Arc<Change> {
         let columns = self.roll.columns(&self.summary, drivers.iter().copied());
-        Arc::new(Change { circuit: self.circuit.clone(), columns, logbooks, figures: drivers.len() })
+        let (figures, drivers) = (drivers.len(), BTreeSet::from_iter(drivers).len());
+        Arc::new(Change { circuit: self.circuit.clone(), columns, logbooks, figures, drivers })
     }
 
     fn chunk(&self, change: &Arc<Change>, drivers: &[Digest], is_before: bool) -> Cut {

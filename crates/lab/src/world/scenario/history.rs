@@ -25,14 +25,15 @@ impl Scenario {
         victims
     }
 
-    /// The median driver is asked as retired drivers come back, withdraw and send again, amid faults and handoffs.
+    /// The median driver is asked as retired drivers come back, withdraw and send again, amid faults, handoffs and perhaps a split.
     pub(super) fn history(liar: Option<Kind>, seats: usize, seed: u64, dice: &mut Dice) -> Self {
-        let nodes = if liar.is_some() { seats } else { seats + 1 };
-        let mut scenario =
-            Self { partition_rows: PARTITION_ROWS, ..Self::calm(seats, vec![WIDE_LINE; nodes], SECOND * 60) };
+        let (founding_nodes, splits) = (if liar.is_some() { seats } else { seats + 1 }, seed % 3 == 2);
+        let nodes = if splits { 2 * seats + 2 } else { founding_nodes };
+        let calm = Self::calm(seats, vec![WIDE_LINE; nodes], SECOND * 60);
+        let mut scenario = Self { founding_nodes, partition_rows: PARTITION_ROWS, ..calm };
         let victims = scenario.with_liars(liar, dice);
         // With an odd seed there is a summary without totals before anything is archived.
-        let first = if seed % 2 == 1 { 40 } else { 4 };
+        let first = if seed % 2 == 1 { 44 } else { 4 };
         scenario.at(Duration::ZERO, (0..DRIVERS).flat_map(|driver| send(driver, first)));
         scenario.at(Duration::ZERO, (seed % 2 == 1).then_some(Step::AwaitSummary));
         scenario.at(Duration::ZERO, [Step::Keys(KeyStep::Archive(48, SECOND))]);
@@ -49,6 +50,13 @@ impl Scenario {
             .at(later, [Step::Settle].into_iter().chain([5, 3, 6, 5].into_iter().flat_map(|driver| send(driver, 8))));
         scenario.at(2 * later, [Step::AskOfLastVersion(Query::MedianDriver), ASK, Step::Settle]);
         scenario.at(2 * later, [Step::AskOfFirstVersion(Query::MedianDriver)]);
+        if splits {
+            scenario.at(
+                2 * later,
+                (founding_nodes..nodes).map(Step::Start).chain([Step::AwaitSplit(2), ASK, Step::Settle]),
+            );
+            scenario.at(6 * later, [Step::Withdraw(1), Step::Settle].into_iter().chain(send(2, 3)).chain([ASK]));
+        }
         scenario
     }
 
