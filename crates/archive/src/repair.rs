@@ -2,11 +2,15 @@
 //! until many are. This is pure logic: see journal/archive-fragments.md for its numbers.
 
 use ledgerline_ledger::ENOUGH_SLOTS;
+use ledgerline_sharing::Prg;
 
-use crate::{Census, NEEDED, Name, SLOTS, SlotSet, Slots};
+use crate::{Census, NEEDED, Name, SLOTS, Slot, SlotSet, Slots};
 
 /// Each further member waits until so many fewer are held. So t that shirk delay a repair, and two seldom make the same one.
 const LATER_BY: usize = 4;
+
+/// So many of a member's repairs overlap, since slow owners can draw out the end of each.
+pub const AT_ONCE: usize = 8;
 
 /// With how many fragments left an object is due, among so many [owners](Slots::effective_owners). The fewer they are, the more each
 /// takes with it.
@@ -45,8 +49,8 @@ impl Repair {
     }
 }
 
-/// The repairs that a member should make, the most urgent first. It makes as many as its allowance has room for, and takes
-/// a census of each object alone just before, since a fellow may have got there first.
+/// The repairs that a member should make, the scarcest first. It makes as many as its allowance has room for, in a [fair order](in_fair_order),
+/// and takes a census of each object alone just before, since a fellow may have got there first.
 ///
 /// `turn` is how many members come before it for an object. That counts in the order too, or after a storm all would begin with
 /// the same. An object that is [out of reach](Census::out_of_reach) is left out, or it would go first for ever.
@@ -60,4 +64,24 @@ pub fn due(census: &Census, slots: &Slots, turn: impl Fn(&Name) -> usize) -> Vec
     }
     due.sort_by_key(|&(ease, _)| ease);
     due.into_iter().map(|(_, repair)| repair).collect()
+}
+
+/// Slots take turns, in an order drawn by lot, and each has the first repair made that it still waits for.
+///
+/// Among honest owners that changes little, since a slot that lacks one object lacks all scarcer ones. But liars can claim one object
+/// and deny the rest, so that it looks fuller than any. The honest slots that lack only that one then have it repaired at once, and
+/// the liars decide no more of the order than their part of the slots that wait. A slot whose repair costs more has worse odds.
+pub fn in_fair_order(repairs: Vec<Repair>, coins: &mut Prg) -> Vec<Repair> {
+    let first_cost = |slot| repairs.iter().find(|it| it.missing.contains(slot)).map_or(0, |it| it.cost(3));
+    let mut slots = Vec::from_iter(Slot::all().map(|slot| (slot, 0..repairs.len())));
+    slots.sort_by_cached_key(|&(slot, _)| coins.below(1 << 32) * first_cost(slot));
+    let (mut waiting, mut order) = (Vec::from_iter(repairs.into_iter().map(Some)), Vec::new());
+    while !slots.is_empty() {
+        slots.retain_mut(|(slot, unseen)| {
+            let next = unseen.find_map(|at| waiting[at].take_if(|repair| repair.missing.contains(*slot)));
+            order.extend(next);
+            next.is_some()
+        });
+    }
+    order
 }

@@ -93,10 +93,15 @@ impl DiskStore {
     pub fn scrub(&self, slot: Slot, names: &[Name]) -> Scrubbed {
         let mut scrubbed = Scrubbed::default();
         for &name in names {
-            match self.folder(slot).and_then(|folder| self.check(&folder, &name, slot, |dir, file| dir.read_back(file)))
-            {
-                Ok(Some(_)) => scrubbed.sound += 1,
-                Ok(None) => scrubbed.lost.push(name),
+            let checked = self.folder(slot).and_then(|folder| {
+                let was_held = self.held(slot).contains(&name);
+                Ok((was_held, self.check(&folder, &name, slot, |dir, file| dir.read_back(file))?))
+            });
+            match checked {
+                Ok((_, Some(_))) => scrubbed.sound += 1,
+                Ok((true, None)) => scrubbed.lost.push(name),
+                // It has been handed on since it was listed.
+                Ok((false, None)) => {}
                 Err(_) => scrubbed.unavailable.push(name),
             }
         }

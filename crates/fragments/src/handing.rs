@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use ledgerline_archive::{DiskStore, Name, Slot, Store};
@@ -15,29 +16,37 @@ use crate::Fragments;
 
 const SLOTS_AT_ONCE: usize = 8;
 const FRAGMENTS_AT_ONCE: usize = 4;
+/// A node that is leaving waits so long for a next owner, which may only be restarting. Any other waits for an hour.
+const LEAVERS_PATIENCE: Duration = Duration::from_secs(120);
 
 pub(crate) async fn run(fragments: &Fragments) {
     // Since when each slot's next owner has refused.
     let mut refused = BTreeMap::<Slot, Instant>::new();
     loop {
         let (node, hour) = (&fragments.node, fragments.hour());
-        let slots = node.caught_up().await.state.slots().clone();
+        let current = node.caught_up().await;
+        let slots = current.state.slots().clone();
+        let patience = if current.state.roster().is_leaving(&node.id()) { hour.min(LEAVERS_PATIENCE) } else { hour };
+        drop(current);
         let mut is_done = true;
         if let Some(store) = fragments.shelves.open().await {
             let passed = Vec::from_iter(store.slots().filter(|&slot| slots.owner(slot) != Some(node.id())));
             let hand_on = |slot| {
-                let is_overdue = refused.get(&slot).is_some_and(|since| since.elapsed() >= hour);
+                let is_overdue = refused.get(&slot).is_some_and(|since| since.elapsed() >= patience);
                 Handing { fragments, store: &store, slot }.run(is_overdue)
             };
             let handings = Vec::from_iter(passed.into_iter().map(hand_on));
             let left: Vec<_> = stream::iter(handings).buffer_unordered(SLOTS_AT_ONCE).collect().await;
+            if left.iter().flatten().any(|slot| !refused.contains_key(slot)) {
+                tracing::warn!(?patience, "waiting for some slots' next owners, which have not taken their fragments");
+            }
             let since = |slot| (slot, refused.get(&slot).copied().unwrap_or_else(Instant::now));
             refused = left.into_iter().flatten().map(since).collect();
             is_done = refused.is_empty();
             node.keeps_fragments.store(store.count() > 0, Relaxed);
         }
         let have_moved = |current: &Arc<Snapshot>| (*current.state.slots() != slots).then_some(());
-        _ = timeout(if is_done { hour / 2 } else { hour / 16 }, node.replica().until(have_moved)).await;
+        _ = timeout(if is_done { hour / 2 } else { patience / 16 }, node.replica().until(have_moved)).await;
     }
 }
 

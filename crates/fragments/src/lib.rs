@@ -4,6 +4,7 @@
 //! that have passed to others. As a member of a committee it [repairs](repairing) that partition's objects, and [recalls](recalling) drivers' uploads from them.
 //! On a network without an archive all of this waits for the first dealing of the slots.
 
+mod alarms;
 mod callers;
 mod handing;
 mod recalling;
@@ -23,6 +24,7 @@ use ledgerline_messages::fragments::Tally;
 use ledgerline_node_core::{Node, NodeError};
 use ledgerline_seat::Seating;
 
+use crate::alarms::Alarms;
 use crate::callers::Callers;
 use crate::recalling::Recalls;
 use crate::shelves::Shelves;
@@ -35,6 +37,7 @@ pub struct Fragments {
     node: Arc<Node>,
     seating: Arc<Seating>,
     shelves: Arc<Shelves>,
+    alarms: Alarms,
     callers: Callers,
     catalogues: Catalogues,
     recalls: Recalls,
@@ -45,8 +48,17 @@ pub struct Fragments {
 impl Fragments {
     /// It touches no file until it is asked something, or [runs](Self::run).
     pub fn new(node: Arc<Node>, seating: Arc<Seating>) -> Arc<Self> {
-        let (shelves, (callers, catalogues, recalls, tallies)) = (Shelves::new(node.clone()), Default::default());
-        Arc::new(Self { node, seating, shelves, callers, catalogues, recalls, tallies })
+        let (alarms, callers, catalogues, recalls, tallies) = Default::default();
+        Arc::new(Self {
+            shelves: Shelves::new(node.clone()),
+            node,
+            seating,
+            alarms,
+            callers,
+            catalogues,
+            recalls,
+            tallies,
+        })
     }
 
     /// Does all that nobody asks for. It never ends.

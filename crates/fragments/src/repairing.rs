@@ -1,59 +1,55 @@
-//! Counting a partition's fragments each half hour, and making again those that are [due](ledgerline_archive::repair).
+//! Counting a partition's fragments [now and then](crate::alarms), and making again those that are [due](ledgerline_archive::repair).
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Mutex;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use futures::future::join_all;
 use futures::{StreamExt, stream};
-use ledgerline_archive::repair::{Repair, allowance, due};
-use ledgerline_archive::{Census, NEEDED, Name, SLOTS};
+use ledgerline_archive::repair::{AT_ONCE, Repair, allowance, due, in_fair_order};
+use ledgerline_archive::{Census, NEEDED, Name, ReadError, Remade, SLOTS};
 use ledgerline_client::{lock, now_ms};
 use ledgerline_committee::Class;
-use ledgerline_ledger::{ENOUGH_SLOTS, Partition, Snapshot, State};
+use ledgerline_committee::budget::Use;
+use ledgerline_ledger::{ENOUGH_SLOTS, Partition, PartitionId};
 use ledgerline_messages::fragments::Tally;
+use ledgerline_sharing::{Prg, Seed};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Fragments;
 
-/// So many repairs overlap, since slow owners can draw out the end of each.
-const AT_ONCE: usize = 4;
-/// When the owners of so many more slots are absent, the next census does not wait for its time.
-const STORM: usize = 32;
+/// After an alarm all members count at once. They then begin their repairs one after another, within this long.
+const STAGGER: Duration = Duration::from_secs(30);
 /// An object whose repair has brought nothing rests for twice as many censuses each time, up to 2 to this power.
 const MOST_DOUBLINGS: u32 = 4;
 
 pub(crate) async fn run(fragments: &Fragments) {
     let (node, period, rests) = (&fragments.node, fragments.hour() / 2, Mutex::default());
+    let (credit, mut credited) = (AtomicU64::new(u64::MAX), Instant::now());
+    let mut stagger = STAGGER.min(period / 8);
     loop {
-        let current = node.caught_up().await;
+        let (current, began) = (node.caught_up().await, Instant::now());
+        let alarms = fragments.alarms.set(node.id(), &current.state);
         let seats = Vec::from_iter(current.state.seats_of(node.id()));
         lock(&fragments.tallies).retain(|id, _| seats.iter().any(|(partition, _)| partition.id == *id));
-        let (began, reading, credit) = (Instant::now(), Default::default(), Default::default());
-        let round = Round { fragments, rests: &rests, reading, credit, period, began };
-        round.credit.store(allowance(node.follower().rate(), period.as_millis() as u64), Relaxed);
-        join_all(seats.iter().map(|&(partition, seat)| round.run(partition, seat))).await;
+        let allowed = |time: Duration| allowance(node.follower().rate(), time.as_millis() as u64);
+        credit.store(credit.load(Relaxed).saturating_add(allowed(began - credited)).min(allowed(period)), Relaxed);
+        credited = began;
 
         // Members take their censuses at different times, so that each sees what those before it have done.
         let place = seats.first().map_or(0.0, |(partition, seat)| *seat as f64 / partition.committee.n() as f64);
-        let (period_ms, before) = (period.as_millis() as u64, absent_slots(&current.state));
+        let (delay, reading) = (stagger.mul_f64(place), Default::default());
+        let round = Round { fragments, rests: &rests, reading, credit: &credit, period, began, delay };
+        join_all(seats.iter().map(|&(partition, seat)| round.run(partition, seat))).await;
+
+        let period_ms = period.as_millis() as u64;
         let wait_ms = period_ms - (now_ms() + period_ms - (period_ms as f64 * place) as u64) % period_ms;
         let wait = if began.elapsed() < period { Duration::from_millis(wait_ms) } else { period / 16 };
-        let mut draw = current.state.draw();
-        let has_stormed = |now: &Arc<Snapshot>| {
-            let is_news = std::mem::replace(&mut draw, now.state.draw()) != now.state.draw();
-            (is_news && absent_slots(&now.state) >= before + STORM).then_some(())
-        };
-        if timeout(wait, node.replica().until(has_stormed)).await.is_ok() {
-            sleep((period / 8).mul_f64(place)).await;
-        }
+        let is_alarmed = timeout(wait, alarms.ring(node.replica())).await.is_ok();
+        stagger = if is_alarmed { STAGGER.min(period / 8) } else { Duration::ZERO };
     }
-}
-
-fn absent_slots(state: &State) -> usize {
-    state.slots().by_owner().iter().filter(|(owner, _)| state.roster().is_absent(owner)).map(|it| it.1.len()).sum()
 }
 
 /// One census, and the repairs that follow it.
@@ -63,9 +59,11 @@ struct Round<'a> {
     /// Only one object at a time is whole in memory.
     reading: tokio::sync::Mutex<()>,
     /// What is left of the allowance.
-    credit: AtomicU64,
+    credit: &'a AtomicU64,
     period: Duration,
     began: Instant,
+    /// From the census to the first repair.
+    delay: Duration,
 }
 
 /// Liars may claim an object that is lost, or deny one that they have been sent. Either would keep it due for ever.
@@ -73,26 +71,44 @@ struct Round<'a> {
 struct Rest {
     tries: u32,
     since: Instant,
-    /// How many slots had it then. It does not rest once that has fallen. That is not noted if it could not be read.
+    /// How many slots had it afterwards. It does not rest once that has fallen. That is not noted if it could not be read.
     held: Option<usize>,
+}
+
+/// How many slots have each of a partition's objects, by this member's last count of it.
+struct Counts {
+    partition: PartitionId,
+    held: Mutex<BTreeMap<Name, usize>>,
 }
 
 impl Round<'_> {
     async fn run(&self, partition: &Partition, seat: usize) -> Option<()> {
-        let Fragments { node, catalogues, tallies, .. } = self.fragments;
+        let Fragments { node, catalogues, .. } = self.fragments;
         let objects = catalogues.of(node.follower(), partition, partition.archive().table()?).await?;
-        let archive = node.archive(Class::Repair);
-        let census = archive.held(&Vec::from_iter(objects.iter().map(|object| object.name))).await;
-        lock(tallies).insert(partition.id, tally(&census));
+        let counts = Counts { partition: partition.id, held: Mutex::default() };
+        let census = self.count(&counts, Class::Repair, &Vec::from_iter(objects.iter().map(|it| it.name))).await;
         let n = partition.committee.n();
         let turn = |name: &Name| (seat + n - (name.short() % n as u64) as usize) % n;
-        let repairs = due(&census, &archive.slots, turn);
+        let repairs = due(&census, node.replica().current().state.slots(), turn);
         let is_due = BTreeSet::from_iter(repairs.iter().map(|repair| repair.name));
         lock(self.rests).retain(|name, _| is_due.contains(name) || !census.held.contains_key(name));
-        let repairs = repairs.iter().filter(|repair| !self.rests(repair));
-        let repairs = Vec::from_iter(repairs.map(|repair| self.repair(repair, turn(&repair.name))));
+        let repairs = Vec::from_iter(repairs.into_iter().filter(|repair| !self.rests(repair)));
+        if !repairs.is_empty() {
+            sleep(self.delay).await;
+        }
+        let repairs = in_fair_order(repairs, &mut Prg::new(&Seed::fresh()));
+        let repairs = Vec::from_iter(repairs.iter().map(|repair| self.repair(&counts, repair, turn(&repair.name))));
         stream::iter(repairs).buffer_unordered(AT_ONCE).count().await;
         Some(())
+    }
+
+    /// Takes a census of some objects, and brings the partition's tally up to date.
+    async fn count(&self, counts: &Counts, class: Class, names: &[Name]) -> Census {
+        let census = self.fragments.node.archive(class).held(names).await;
+        let mut held = lock(&counts.held);
+        held.extend(census.held.iter().map(|(&name, slots)| (name, slots.count())));
+        lock(&self.fragments.tallies).insert(counts.partition, tally(&held));
+        census
     }
 
     fn rests(&self, repair: &Repair) -> bool {
@@ -102,33 +118,48 @@ impl Round<'_> {
         })
     }
 
-    /// It counts the object again first, since a fellow may have got there.
-    async fn repair(&self, &Repair { name, held, .. }: &Repair, turn: usize) -> Option<()> {
+    /// It counts the object again first, since a fellow may have got there, and afterwards, since owners may only say that they store it.
+    async fn repair(&self, counts: &Counts, &Repair { name, held, .. }: &Repair, turn: usize) -> Option<()> {
         (self.credit.load(Relaxed) > 0 && self.began.elapsed() < 2 * self.period).then_some(())?;
-        let archive = self.fragments.node.archive(if held < ENOUGH_SLOTS { Class::Rescue } else { Class::Repair });
-        let repair = due(&archive.held(&[name]).await, &archive.slots, |_| turn).pop()?;
-        let remade = {
-            let _reading = self.reading.lock().await;
-            archive.remake(&repair).await
+        let (node, class) = (&self.fragments.node, if held < ENOUGH_SLOTS { Class::Rescue } else { Class::Repair });
+        let census = self.count(counts, class, &[name]).await;
+        let repair = due(&census, node.replica().current().state.slots(), |_| turn).pop()?;
+        let held = match self.remake(class, &repair).await {
+            Ok(remade) => {
+                let cost = repair.cost(remade.fragment_len());
+                _ = self.credit.fetch_update(Relaxed, Relaxed, |credit| Some(credit.saturating_sub(cost)));
+                // Slow owners can draw this out, so it takes no room from handoffs. A fragment on its way is held twice.
+                let memory = node.scheduler.charge(Use::Results, 2 * repair.missing.count() * remade.fragment_len());
+                let stored = node.archive(class).deliver(remade).await.count();
+                drop(memory);
+                tracing::info!(%name, held = repair.held, stored, "repaired an object");
+                Some(self.count(counts, class, &[name]).await.held[&name].count())
+            }
+            Err(error) => {
+                tracing::warn!(%name, %error, "cannot repair an object");
+                None
+            }
         };
-        let tries = lock(self.rests).get(&name).map_or(0, |rest| rest.tries + 1);
-        let held = remade.is_ok().then_some(repair.held);
-        lock(self.rests).insert(name, Rest { tries, since: Instant::now(), held });
-        let remade = remade.inspect_err(|error| tracing::warn!(%name, %error, "cannot repair an object")).ok()?;
-        let cost = repair.cost(remade.fragment_len());
-        _ = self.credit.fetch_update(Relaxed, Relaxed, |credit| Some(credit.saturating_sub(cost)));
-        let stored = archive.deliver(remade).await.count();
-        tracing::info!(%name, held = repair.held, stored, "repaired an object");
+        let mut rests = lock(self.rests);
+        let tries = rests.get(&name).map_or(0, |rest| rest.tries + 1);
+        rests.insert(name, Rest { tries, since: Instant::now(), held });
         Some(())
+    }
+
+    async fn remake(&self, class: Class, repair: &Repair) -> Result<Remade, ReadError> {
+        let (node, _reading) = (&self.fragments.node, self.reading.lock().await);
+        let archive = node.archive(class);
+        let header = archive.header(&repair.name).await?;
+        let _memory = node.scheduler.admit(class, Remade::memory(&header)).await;
+        archive.remake(&header, repair.missing).await
     }
 }
 
-fn tally(census: &Census) -> Tally {
-    let counts = || census.held.values().map(|held| held.count());
+fn tally(held: &BTreeMap<Name, usize>) -> Tally {
     Tally {
-        objects: census.held.len() as u64,
-        fewest: counts().min().unwrap_or(SLOTS) as u16,
-        scarce: counts().filter(|&count| count < ENOUGH_SLOTS).count() as u64,
-        out_of_reach: counts().filter(|&count| count < NEEDED).count() as u64,
+        objects: held.len() as u64,
+        fewest: held.values().copied().min().unwrap_or(SLOTS) as u16,
+        scarce: held.values().filter(|&&count| count < ENOUGH_SLOTS).count() as u64,
+        out_of_reach: held.values().filter(|&&count| count < NEEDED).count() as u64,
     }
 }

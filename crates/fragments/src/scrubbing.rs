@@ -17,6 +17,7 @@ const AT_A_TIME: usize = 64;
 pub(crate) async fn run(fragments: &Fragments) {
     // What was in no catalogue a day ago. Nothing is gained by deleting it sooner.
     let mut doomed = BTreeSet::new();
+    fragments.report_lacks().await;
     loop {
         sleep(fragments.hour()).await;
         let Some(store) = fragments.shelves.open().await else { continue };
@@ -32,6 +33,9 @@ pub(crate) async fn run(fragments: &Fragments) {
             sleep(if hurries { began.elapsed() } else { pause.max(4 * began.elapsed()) }).await;
         }
         doomed = unlisted;
+        if hurries {
+            fragments.report_lacks().await;
+        }
     }
 }
 

@@ -11,6 +11,10 @@ pub struct AskOwner(pub Vec<u8>);
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub struct AskTally(pub PartitionId);
 
+/// An owner's word to a member that it lacks fragments of that one's objects, so that the next census comes sooner.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Lacking;
+
 /// How near a partition's objects are to loss, by the owners' own word.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Tally {

@@ -16,7 +16,7 @@ use self::gather::Gathering;
 use crate::code::{self, SHARD};
 use crate::repair::Repair;
 use crate::wire::{MOST_PAIRS, Request, STORED};
-use crate::{Fragment, Header, Listing, NEEDED, Name, Object, Slot, SlotSet, Slots};
+use crate::{Fragment, Header, Listing, NEEDED, Name, Object, SLOTS, Slot, SlotSet, Slots};
 
 /// How many fragments are sent, or owners asked what they hold, at once. Each [tick](flight) allows as many more.
 pub const AT_ONCE: usize = 64;
@@ -77,6 +77,11 @@ pub struct Remade {
 }
 
 impl Remade {
+    /// The most bytes that it takes to make them: the object twice, and all its fragments.
+    pub fn memory(header: &Header) -> usize {
+        (2 * NEEDED + SLOTS) * header.fragment_len()
+    }
+
     /// The bytes of each.
     pub fn fragment_len(&self) -> usize {
         self.object.header().fragment_len()
@@ -185,14 +190,15 @@ impl<T: Transport> Archive<T> {
 
     /// Makes a repair. Returns the slots that now have their fragments too.
     pub async fn repair(&self, repair: &Repair) -> Result<SlotSet, ReadError> {
-        Ok(self.deliver(self.remake(repair).await?).await)
+        let header = self.header(&repair.name).await?;
+        Ok(self.deliver(self.remake(&header, repair.missing).await?).await)
     }
 
-    /// A repair's first half, which holds five times the object.
-    pub async fn remake(&self, repair: &Repair) -> Result<Remade, ReadError> {
-        let mut object = self.fetch(&self.header(&repair.name).await?).await?;
-        object.keep_only(&repair.missing);
-        Ok(Remade { object, slots: repair.missing })
+    /// A repair's first half, which takes much [memory](Remade::memory).
+    pub async fn remake(&self, header: &Header, slots: SlotSet) -> Result<Remade, ReadError> {
+        let mut object = self.fetch(header).await?;
+        object.keep_only(&slots);
+        Ok(Remade { object, slots })
     }
 
     /// Its second, which holds only the missing fragments. Slow owners can draw this out.

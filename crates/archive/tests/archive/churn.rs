@@ -1,7 +1,7 @@
-//! The real dealing and the real policy of repair, through two months of churn and storms on 800 nodes in 40 groups.
+//! The real dealing and the real policy of repair, through two months of churn and storms on up to 800 nodes in 40 groups.
 //!
-//! Some groups lie. They keep no fragment, and say that they hold one object and lack the rest, so that repair goes to the rest.
-//! They rejoin under new keys, with twice their share of nodes, to gather slots. The first seven members in turn for that
+//! Some groups lie. They keep no fragment, and say that they hold some objects and lack the rest, so that repair goes to the rest.
+//! They rejoin under new keys, with twice their share of nodes, to gather slots. The first seven members in turn for the first
 //! object are theirs, and never repair. Honest nodes vanish at 5% an hour, and an eighth of them at once every five days.
 
 use std::collections::BTreeMap;
@@ -22,10 +22,10 @@ const STEPS_AN_HOUR: u64 = 6;
 /// Each stands for 122 of a partition's objects in its tenth year, and so costs that many times a fragment's 66 kB.
 const OBJECTS: usize = 60;
 const FRAGMENT: usize = 122 * 66_000;
-/// The seconds between one member's repairs beside [slow liars](crate::slow), with four at once. They can draw out the count by 8, the
+/// The seconds between one member's repairs beside [slow liars](crate::slow). They can draw out the count by 8, the
 /// read by 18 and the sending by 36, or by 120 more in a class that links hold back. Only one is read at a time.
 const SLOW_RESCUE_S: i64 = 18;
-const SLOW_REPAIR_S: i64 = (8 + 18 + 36 + 120) / 4;
+const SLOW_REPAIR_S: i64 = (8 + 18 + 36 + 120) / repair::AT_ONCE as i64;
 
 struct Node {
     candidate: Candidate,
@@ -34,8 +34,20 @@ struct Node {
     gone: Option<u64>,
 }
 
+/// Which objects the liars say that they hold.
+#[derive(Clone, Copy, Debug)]
+enum Claim {
+    /// One in so many.
+    Every(usize),
+    /// All but a few of the fullest that would be due, on which members are to spend their time.
+    AllButDecoys,
+}
+
 struct World {
     coins: Prg,
+    /// For the order of repairs.
+    lots: Prg,
+    claim: Claim,
     nodes: Vec<Node>,
     keys: usize,
     flickers: bool,
@@ -60,14 +72,16 @@ struct Outcome {
 }
 
 impl World {
-    fn new(lying_groups: usize, flickers: bool) -> Self {
-        let extra = (NODES..NODES + lying_groups * NODES / GROUPS).map(|node| (node, node % lying_groups));
+    fn new(roster: usize, lying_groups: usize, flickers: bool) -> Self {
+        let extra = (roster..roster + lying_groups * roster / GROUPS).map(|node| (node, node % lying_groups));
         let node = |(node, group)| Node { candidate: candidate(node, group), lies: group < lying_groups, gone: None };
-        let nodes = Vec::from_iter((0..NODES).map(|node| (node, node % GROUPS)).chain(extra).map(node));
+        let nodes = Vec::from_iter((0..roster).map(|node| (node, node % GROUPS)).chain(extra).map(node));
         // An object's first byte is the seat whose turn comes first.
         let name = |number: usize| Name(Digest(std::array::from_fn(|at| [number % SEATS, number][at.min(1)] as u8)));
         Self {
             coins: Prg::new(&SEED),
+            lots: Prg::new(&SEED.derive(&"lots")),
+            claim: Claim::Every(OBJECTS),
             keys: nodes.len(),
             flickers,
             dawdle: false,
@@ -116,12 +130,14 @@ impl World {
         let answered = self.honest.iter().chain(self.lying.iter()).collect();
         for seat in (LIARS..SEATS).filter(|&seat| seat as u64 % 3 == step % 3) {
             let mut census = Census { answered, held: self.held.clone() };
-            let mut starved = census.held.first_entry().unwrap();
-            starved.insert(starved.get().iter().chain(self.lying.iter()).collect());
+            for name in self.claimed() {
+                census.held.entry(name).and_modify(|held| *held = held.iter().chain(self.lying.iter()).collect());
+            }
             let allowance = repair::allowance(50_000_000 / 8, HOUR / 2) as i64;
             // One object here costs more than an allowance, so a member runs into debt, and pays that off first.
             self.credit[seat] = self.credit[seat].min(0) + allowance;
-            for due in repair::due(&census, &self.slots, |name| (seat + SEATS - usize::from(name.0.0[0])) % SEATS) {
+            let due = repair::due(&census, &self.slots, |name| (seat + SEATS - usize::from(name.0.0[0])) % SEATS);
+            for due in repair::in_fair_order(due, &mut self.lots) {
                 if self.credit[seat] <= 0 {
                     break;
                 }
@@ -129,6 +145,20 @@ impl World {
                 let waiting = i64::from(self.dawdle) * allowance * 122 * seconds / 1800;
                 self.credit[seat] -= waiting.max(due.cost(FRAGMENT) as i64);
                 self.carry_out(due);
+            }
+        }
+    }
+
+    fn claimed(&self) -> Vec<Name> {
+        let mut names = Vec::from_iter(self.held.keys().copied());
+        match self.claim {
+            Claim::Every(step) => names.into_iter().step_by(step).collect(),
+            Claim::AllButDecoys => {
+                names.sort_by_key(|name| self.held[name].count());
+                let threshold = repair::due_at(self.slots.effective_owners());
+                let due = names.partition_point(|name| self.held[name].count() <= threshold);
+                names.drain(due.saturating_sub(OBJECTS / 6)..due);
+                names
             }
         }
     }
@@ -145,7 +175,7 @@ impl World {
 const DAYS: u64 = 60;
 
 fn play(lying_groups: usize, flickers: bool) -> Outcome {
-    play_in(World::new(lying_groups, flickers))
+    play_in(World::new(NODES, lying_groups, flickers))
 }
 
 fn play_in(mut world: World) -> Outcome {
@@ -186,7 +216,15 @@ fn nor_do_they_by_having_slots_evened_out_to_them_again_and_again() {
 
 #[test]
 fn nor_by_answering_as_late_as_they_may() {
-    assert!(play_in(World { dawdle: true, ..World::new(7, false) }).fewest_fragments >= NEEDED);
+    assert!(play_in(World { dawdle: true, ..World::new(NODES, 7, false) }).fewest_fragments >= NEEDED);
+}
+
+/// Slots then vanish in clumps of ten.
+#[test]
+fn nor_on_a_roster_of_100_whichever_objects_they_claim() {
+    for claim in [Claim::Every(OBJECTS), Claim::Every(2), Claim::Every(1), Claim::AllButDecoys] {
+        assert!(play_in(World { dawdle: true, claim, ..World::new(100, 7, false) }).fewest_fragments >= NEEDED);
+    }
 }
 
 /// This is the stated limit. It also shows that the simulation can lose an object.

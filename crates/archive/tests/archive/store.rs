@@ -88,6 +88,13 @@ fn scrubbing_drops_what_is_damaged_or_gone_and_keeps_what_it_cannot_read() {
 }
 
 #[test]
+fn a_fragment_that_is_handed_on_while_it_waits_to_be_scrubbed_is_not_lost() {
+    let (_folder, store, _, names) = filled(2);
+    store.remove(&names[0], slot(5), || true).unwrap();
+    assert_eq!(store.scrub(slot(5), &names), Scrubbed { sound: 1, ..Scrubbed::default() });
+}
+
+#[test]
 fn a_later_releases_fragment_or_object_is_unavailable_and_is_kept() {
     let (folder, store, objects, _) = filled(1);
     let (header, mut fragment) = (objects[0].header().encode(), objects[0].fragment(slot(5)).encode());

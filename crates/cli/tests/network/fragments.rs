@@ -4,17 +4,29 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 
+use ledgerline_archive::{Object, Scope, Slot};
+use ledgerline_committee::Class;
+use ledgerline_ledger::PartitionId;
 use serde_json::{Value, json};
+use tokio::runtime::Runtime;
 
+use crate::archiving::await_archived;
 use crate::harness::{Cooperative, eventually};
+use crate::log::connect;
 use crate::trips::UNGUARDED;
 
 /// Options for `local up` under which nearly all is archived, and an hour of the archive's lasts four seconds.
 const ARCHIVING: &str = "--indexed-rows 16 --archive-after 1s --epoch 16s --grace 4s";
+/// The same with the usual epoch, under which no test lasts until an absent owner's hour is up.
+const USUAL_HOURS: &str = "--indexed-rows 16 --archive-after 1s --grace 4s";
 
 /// With one object.
 fn archived() -> Cooperative {
-    let network = Cooperative::up(&format!("{UNGUARDED} {ARCHIVING} --nodes 4 --committee 4"));
+    archived_under(&format!("{ARCHIVING} --nodes 4"))
+}
+
+fn archived_under(terms: &str) -> Cooperative {
+    let network = Cooperative::up(&format!("{UNGUARDED} {terms} --committee 4"));
     let rows = Vec::from_iter(network.synthesize(70, 1).into_iter().map(|row| ("a".to_owned(), row.1)));
     network.load(&rows).ok();
     await_fragments(&network, 1024);
@@ -82,6 +94,46 @@ fn fragments_that_rot_or_go_with_a_disk_are_made_again_but_a_missing_folder_is_w
     network.restart();
     fragments(&network, 1).iter().for_each(|file| fs::write(file, "rot").unwrap());
     eventually("every fragment is on one disk, and is sound", || all() == sound);
+}
+
+#[test]
+fn a_vanished_members_fragments_are_made_again_as_soon_as_its_shares_are() {
+    let network = archived_under(&format!("{USUAL_HOURS} --nodes 4"));
+    network.local("add", "1").ok();
+    network.kill(&[0]);
+    eventually("the others have every fragment", || (1..5).flat_map(|it| fragments(&network, it)).count() == 1024);
+    await_fragments(&network, 1024);
+}
+
+#[test]
+fn owners_that_have_no_seat_and_come_back_without_their_fragments_are_sent_them_at_once() {
+    let network = archived_under(&format!("{USUAL_HOURS} --nodes 7"));
+    let members = network.members(0);
+    for owner in (0..7).filter(|index| !members.contains(index)) {
+        let before = fragments(&network, owner);
+        assert!(before.len() > 64);
+        network.kill(&[owner]);
+        before.iter().for_each(|file| fs::remove_file(file).unwrap());
+        network.restart();
+        eventually("it has them again", || before.iter().all(|file| file.exists()));
+    }
+}
+
+/// Else anybody could fill every disk.
+#[test]
+fn owners_take_no_fragment_of_a_sound_object_that_the_log_does_not_list() {
+    let network = archived_under(&format!("{USUAL_HOURS} --nodes 4"));
+    let (name, slots) = (await_archived(&network, 1).last.name, Slot::all().take(16).collect());
+    let stored = Runtime::new().unwrap().block_on(async {
+        let client = connect(&network).await;
+        let archive = client.follower().archive(Class::Job);
+        let header = archive.header(&name).await.unwrap();
+        let (listings, scope) = (archive.read(&header, 0..=u64::MAX).await.unwrap(), header.scope().clone());
+        let listed = Object::new(scope.clone(), listings.clone()).unwrap();
+        let unlisted = Object::new(Scope { partition: PartitionId(1), ..scope }, listings).unwrap();
+        [archive.put(&listed, &slots).await.count(), archive.put(&unlisted, &slots).await.count()]
+    });
+    assert_eq!((stored, (0..4).flat_map(|index| fragments(&network, index)).count()), ([16, 0], 1024));
 }
 
 #[test]

@@ -8,7 +8,11 @@ use ledgerline_committee::PublicKey;
 use ledgerline_sharing::Digest;
 
 use super::State;
-use crate::{Candidate, Draw, Entry, Moment, Network, Rejection, SLOTS, Signed, SlotRoom, Slots};
+use crate::{Candidate, Draw, Entry, Moment, Network, Rejection, SLOTS, Signed, Slot, SlotRoom, Slots};
+
+/// Absent owners keep their slots for an hour, but only while they have no more than this. Nothing can be repaired into those slots,
+/// and a roster may be replaced as fast as its committees are repaired.
+const MOST_ABSENT: usize = SLOTS / 8;
 
 /// The slots, and what their next dealing depends on besides the roster.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -90,7 +94,9 @@ impl State {
         if self.turnout(network).is_met() || next.slots.owners().is_empty() {
             let absent = next.slots.owners().iter().filter(|id| self.roster.is_merely_absent(id));
             next.absent_ms = absent.map(|id| (*id, *next.absent_ms.get(id).unwrap_or(&now.time_ms))).collect();
-            let candidates = self.slot_candidates(&next, now.time_ms.saturating_sub(hour_ms));
+            let is_absent = |&slot: &Slot| next.slots.owner(slot).is_some_and(|id| next.absent_ms.contains_key(&id));
+            let are_few = Slot::all().filter(is_absent).count() <= MOST_ABSENT;
+            let candidates = self.slot_candidates(&next, now.time_ms.saturating_sub(if are_few { hour_ms } else { 0 }));
             let groups = self.roster.groups().members(network).len();
             let cap = Slots::cap(network.parameters().committee_size as usize, groups);
             if next.slots.deal(&candidates, cap, &next.beacon, now.time_ms >= next.evening_ms) {

@@ -53,6 +53,14 @@ fn an_absent_owner_keeps_its_slots_for_an_hour_and_gets_no_more() {
 }
 
 #[test]
+fn absent_owners_of_over_an_eighth_of_the_slots_lose_them_at_the_draw() {
+    let mut log = archiving();
+    log.epoch_of(0..6);
+    log.end_block_of(0);
+    assert_eq!((&counts(&log, NODES)[6..], counts(&log, NODES).iter().sum()), (&[0, 0][..], SLOTS));
+}
+
+#[test]
 fn whoever_silences_most_nodes_is_not_given_their_slots() {
     let mut log = archiving();
     log.epoch_of(0..2);

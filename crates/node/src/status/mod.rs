@@ -4,6 +4,7 @@ mod page;
 
 use std::fmt::Write;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use axum::Router;
 use axum::extract::State;
@@ -123,6 +124,9 @@ fn condition(node: &Node, current @ Snapshot { state, .. }: &Snapshot) -> (&'sta
         ),
         () if state.is_stranded(node.network(), &id) => {
             ("It wants to leave, and no other node can take its seat. Keep it running, and ask for a new node.", false)
+        }
+        () if state.has_let_go(&id) && node.keeps_fragments.load(Relaxed) => {
+            ("Handing on the archive's fragments, whose next owners may be slow or down. Keep it running.", true)
         }
         () if roster.is_leaving(&id) => ("Handing over its shares. Keep it running.", true),
         () if state.custodies_of(id).next().is_none() && state.slots().owners().contains(&id) => {
