@@ -31,7 +31,7 @@ impl Run<'_> {
     }
 
     /// The members whose loss starts a repair. Spare nodes are ready for their seats.
-    fn victims(&self) -> anyhow::Result<Vec<Value>> {
+    pub(super) fn victims(&self) -> anyhow::Result<Vec<Value>> {
         self.committee.add_spares(self.committee.vacancies_for_a_repair(), self.pause)
     }
 

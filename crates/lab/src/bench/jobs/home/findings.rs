@@ -5,6 +5,7 @@ use std::fmt;
 
 use serde::Serialize;
 
+use super::archiving::Pace;
 use super::meter::Cost;
 use super::traffic::Waits;
 use super::{Options, bytes_a_second};
@@ -29,6 +30,7 @@ pub struct Findings {
     pub(super) lateness_ms: f64,
     /// None if an earlier run did it.
     pub(super) loading: Option<Cost>,
+    pub(super) pace: Option<Pace>,
     pub(super) lines: Vec<Line>,
     pub(super) samples: Vec<Sample>,
     /// Of the clients in a burst, a busy repair or a little day.
@@ -113,7 +115,7 @@ impl fmt::Display for Findings {
                 write!(f, "{p99:.2} at p99 and {most:.2} at most.")?;
             }
         }
-        Ok(())
+        self.pace.iter().try_for_each(|pace| write!(f, "\n\n{pace}"))
     }
 }
 

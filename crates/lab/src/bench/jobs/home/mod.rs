@@ -3,6 +3,7 @@
 //! The trips are loaded before the links are capped. Then one thing is measured at a time, at two delays, and the slope
 //! between the two waits counts its round trips. See journal/home-links.md.
 
+mod archiving;
 mod carrier;
 pub(super) mod committee;
 mod drivers;
@@ -143,6 +144,8 @@ enum Part {
     /// A repair beside jobs and uploads
     BusyRepair,
     Handoff,
+    /// Archiving and retiring beside uploads, jobs and a repair. All else is measured afterwards
+    Archive,
     /// Jobs, uploads and withdrawals at random, through two departures and an epoch's handoff
     Day,
     /// Each job with a member killed halfway
@@ -190,7 +193,6 @@ impl Options {
             samples: Vec::new(),
             waits: BTreeMap::new(),
         };
-        let tenure = run.committee.partition()?["tenure"].take();
         let first_epoch = run.committee.status()?["epoch"].take();
         let loading = is_new.then(|| run.load()).transpose()?;
         run.committee.until_whole()?;
@@ -209,6 +211,8 @@ impl Options {
             eprintln!("Batches in the summary: {summarised}");
         }
         hosts.carrier.take_lateness();
+        let pace = self.measure.contains(&Part::Archive).then(|| run.archive()).transpose()?;
+        let tenure = run.committee.partition()?["tenure"].take();
         (0..self.runs.get()).try_for_each(|turn| run.at_each_delay(|run| run.clients(turn)))?;
         if self.measure.contains(&Part::Burst) {
             run.burst()?;
@@ -238,6 +242,7 @@ impl Options {
             core_a_node: hosts.cores.is_some(),
             lateness_ms: 1e3 * hosts.carrier.take_lateness().as_secs_f64(),
             loading,
+            pace,
             lines: Line::all(self, &run.samples),
             samples: run.samples,
             waits: run.waits,
@@ -264,7 +269,11 @@ impl Run<'_> {
         eprintln!("Loading {} trips...", self.options.rows);
         let meter = self.committee.meter()?;
         let drivers = drivers(&self.schema, self.options.rows, self.seed);
-        let (_, cost) = meter.watch(|| self.pool.contribute(&self.committee.network, drivers))?;
+        // An object ends with a batch, and one load makes few.
+        let loads = if self.options.measure.contains(&Part::Archive) { 24 } else { 1 };
+        let mut pieces = drivers.chunks(drivers.len().div_ceil(loads));
+        let load = |piece: &[_]| self.pool.contribute(&self.committee.network, piece.to_vec()).map(drop);
+        let ((), cost) = meter.watch(|| pieces.try_for_each(load))?;
         eprintln!("Loaded in {:.0} s", cost.seconds);
         self.keep_pool()?;
         Ok(cost)
