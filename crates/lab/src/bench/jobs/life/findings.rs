@@ -5,6 +5,7 @@ use std::fmt;
 use serde::Serialize;
 
 use super::Options;
+use crate::bench::jobs::network::Usage;
 use crate::bench::jobs::questions::Kind;
 use crate::bench::jobs::report::Spread;
 
@@ -14,13 +15,22 @@ pub(super) struct Step {
     /// Of the partition that has the fewest.
     pub objects: u64,
     pub archived_rows: u64,
-    /// All that crossed the loopback interface meanwhile, over the partitions.
+    pub indexed_rows: u64,
+    /// All that crossed the loopback interface meanwhile but the leavers' fragments, over the partitions.
     pub handoff_bytes: u64,
+    /// Those fragments, likewise. They are a part of the whole archive, and grow with it.
+    pub fragment_bytes: u64,
+    /// The most that any node has on disk for its seats.
+    pub seat_bytes: u64,
+    /// The log's state, as every client fetches it.
+    pub state_bytes: u64,
     /// The most that any node held in the handoffs.
     pub memory_bytes: u64,
-    pub receipt_seconds: f64,
-    pub median_seconds: f64,
-    pub regression_seconds: f64,
+    pub receipt: Usage,
+    pub median: Usage,
+    pub regression: Usage,
+    /// Of the whole step.
+    pub seconds: f64,
 }
 
 /// The figures of one run.
@@ -34,12 +44,16 @@ pub struct Findings {
 
 type Figure = fn(&Step) -> f64;
 
-const FIGURES: [(&str, Figure); 5] = [
+const FIGURES: [(&str, Figure); 9] = [
     ("a handoff, MB", |step| step.handoff_bytes as f64 / 1e6),
     ("memory, MB", |step| step.memory_bytes as f64 / 1e6),
-    ("a receipt, s", |step| step.receipt_seconds),
-    ("a median, s", |step| step.median_seconds),
-    ("a regression, s", |step| step.regression_seconds),
+    ("a receipt, s", |step| step.receipt.seconds),
+    ("a median, s", |step| step.median.seconds),
+    ("its traffic, MB", |step| step.median.bytes as f64 / 1e6),
+    ("a regression, s", |step| step.regression.seconds),
+    ("a seat's disk, MB", |step| step.seat_bytes as f64 / 1e6),
+    ("the state, kB", |step| step.state_bytes as f64 / 1e3),
+    ("fragments, MB", |step| step.fragment_bytes as f64 / 1e6),
 ];
 
 impl fmt::Display for Findings {

@@ -6,13 +6,15 @@
 mod findings;
 
 use std::collections::BTreeSet;
+use std::fs;
+use std::path::Path;
 use std::sync::Arc;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use ledgerline_cli::Loader;
-use ledgerline_ledger::{Partition, Snapshot};
+use ledgerline_ledger::{Partition, Snapshot, partition_count};
 use ledgerline_query::Schema;
 use ledgerline_sharing::{Prg, Seed};
 use ledgerline_trips::{cities, default_platforms, synthesize};
@@ -22,7 +24,7 @@ use tokio::runtime::Runtime;
 pub use self::findings::Findings;
 use self::findings::Step;
 use super::answer;
-use super::network::{Loss, Network};
+use super::network::{Loss, Network, Usage};
 use super::pool::Pool;
 use super::questions::Kind;
 
@@ -44,9 +46,9 @@ pub struct Options {
     /// How many cities
     #[arg(long, default_value_t = 16)]
     cities: usize,
-    /// A partition's bound. A row group has a 64th of it, and an object an eighth
-    #[arg(long, default_value_t = 32_768)]
-    partition_rows: u64,
+    /// An object's rows. A partition's window has four times as many
+    #[arg(long, default_value_t = 4096)]
+    object_rows: u64,
     /// Go on until each partition has so many objects
     #[arg(long, default_value_t = 100)]
     objects: u64,
@@ -70,8 +72,11 @@ impl Options {
         let (schema, runtime) = (Schema::new(cities(self.cities), default_platforms())?, Runtime::new()?);
         let seed = self.seed.unwrap_or_else(|| u32::from_le_bytes(Prg::new(&Seed::fresh()).bytes()));
         eprintln!("Starting {} nodes, with seed {seed}...", self.nodes);
-        let terms =
-            format!("--partition-rows {} --archive-after 1s --epoch {}s --grace 4s", self.partition_rows, self.epoch);
+        let (windows, bound) = (4 * self.rows_a_step(), 32 * self.object_rows);
+        let terms = format!(
+            "--indexed-rows {windows} --partition-rows {bound} --archive-after 1s --epoch {}s --grace 4s",
+            self.epoch
+        );
         let network = Network::up_with(None, &terms, [self.nodes, self.committee], &schema)?;
         let mut life = Life {
             options: self,
@@ -80,10 +85,11 @@ impl Options {
             network,
             schema,
             pool: Pool::default(),
+            leavers: Vec::new(),
             seed: u64::from(seed) << 32,
             coins: Prg::new(&Seed([0; 32]).derive(&seed)),
         };
-        life.contribute(self.partition_rows / 4, usize::MAX)?;
+        (0..4).try_for_each(|_| life.contribute(self.rows_a_step(), usize::MAX).map(drop))?;
         let (mut steps, mut headway) = (Vec::<Step>::new(), Instant::now());
         while steps.last().is_none_or(|step| step.objects < self.objects) {
             if (steps.len() + 1).is_multiple_of(self.storm_every) {
@@ -97,8 +103,13 @@ impl Options {
             ensure!(headway.elapsed() < PATIENCE, "no rows are being retired");
             steps.push(step);
         }
-        let last = self.last.iter().map(|&kind| Ok((kind, life.ask(kind)?))).collect::<anyhow::Result<_>>()?;
+        let last = self.last.iter().map(|&kind| Ok((kind, life.ask(kind)?.seconds))).collect::<anyhow::Result<_>>()?;
         Ok(Findings { options: Self { seed: Some(seed), ..self.clone() }, steps, last })
+    }
+
+    /// With their padding, these trips fill an object of each partition.
+    fn rows_a_step(&self) -> u64 {
+        self.object_rows * partition_count(self.nodes, self.committee) as u64
     }
 }
 
@@ -110,6 +121,8 @@ struct Life<'a> {
     network: Network,
     schema: Schema,
     pool: Pool,
+    /// The nodes that have handed everything over, and still run since the council needs them.
+    leavers: Vec<usize>,
     /// Of the last drivers.
     seed: u64,
     coins: Prg,
@@ -117,13 +130,8 @@ struct Life<'a> {
 
 impl Life<'_> {
     fn step(&mut self) -> anyhow::Result<Step> {
-        let (current, bound) = (self.current(), self.options.partition_rows);
-        // A full partition would refuse them. Padding and chance add to each one's part.
-        let room = current.state.partitions().map(|it| bound.saturating_sub(it.indexed().rows) / 2).min();
-        let rows = room.unwrap_or(0).min(3 * bound / 32) * current.state.partitions().len() as u64;
-        if rows > 0 {
-            self.contribute(rows, usize::MAX)?;
-        }
+        let began = Instant::now();
+        self.contribute(self.options.rows_a_step(), usize::MAX)?;
         let leaving = self.some_driver();
         self.pool.absorb(Pool::withdraw(&self.network, &leaving)?);
         let returning = self.some_driver();
@@ -131,26 +139,32 @@ impl Life<'_> {
 
         self.until_idle()?;
         self.network.forget_peaks()?;
-        let (handoff_bytes, memory_bytes) = (self.replace_members()?, self.network.most_memory()?);
+        let ((handoff_bytes, fragment_bytes), memory_bytes) = (self.replace_members()?, self.network.most_memory()?);
+        self.switch_off_leavers()?;
         self.until_idle()?;
         let current = self.current();
         let objects = |it: &Partition| it.archive().table().map_or(0, |table| table.directory.catalogue.count());
         Ok(Step {
             objects: current.state.partitions().map(objects).min().unwrap_or(0),
             archived_rows: current.state.partitions().map(Partition::archived_rows).sum(),
+            indexed_rows: current.state.partitions().map(|it| it.indexed().rows).sum(),
             handoff_bytes,
+            fragment_bytes,
+            seat_bytes: self.network.folders()?.iter().map(|it| bytes_in(&it.data().join("seats"))).max().unwrap_or(0),
+            state_bytes: borsh::object_length(&current.state)? as u64,
             memory_bytes,
-            receipt_seconds: self.contribute(12, 1)?,
-            median_seconds: self.ask(Kind::Median)?,
-            regression_seconds: self.ask(Kind::Regression)?,
+            receipt: self.contribute(12, 1)?,
+            median: self.ask(Kind::Median)?,
+            regression: self.ask(Kind::Regression)?,
+            seconds: began.elapsed().as_secs_f64(),
         })
     }
 
-    /// Loads so many trips, of so many new drivers at most. Returns the seconds that it took.
-    fn contribute(&mut self, rows: u64, drivers: usize) -> anyhow::Result<f64> {
+    /// Loads so many trips, of so many new drivers at most.
+    fn contribute(&mut self, rows: u64, drivers: usize) -> anyhow::Result<Usage> {
         self.seed += 1;
         let drivers = synthesize(&self.schema, rows, self.seed).take(drivers).collect();
-        Ok(self.pool.contribute(&self.network, drivers)?.seconds)
+        self.pool.contribute(&self.network, drivers)
     }
 
     /// Any of those who have not withdrawn, so in the end nearly always one whose trips are archived.
@@ -159,15 +173,16 @@ impl Life<'_> {
         remaining[self.coins.below(remaining.len() as u64) as usize].into()
     }
 
-    fn ask(&mut self, kind: Kind) -> anyhow::Result<f64> {
+    fn ask(&mut self, kind: Kind) -> anyhow::Result<Usage> {
         let mut asked = kind.ask(&self.schema, &mut self.coins);
         asked.arguments.push("--timeout=24h".into());
         let (done, usage) = answer(&self.network, &asked.arguments)?;
-        asked.check_against(&self.pool, &done).and(Ok(usage.seconds))
+        asked.check_against(&self.pool, &done).and(Ok(usage))
     }
 
-    /// Has a member of each committee leave for good. Returns the bytes of one partition's handoff.
-    fn replace_members(&mut self) -> anyhow::Result<u64> {
+    /// Has a member of each committee leave for good. Returns the bytes of one partition's handoff, and apart from those of the
+    /// fragments that its leaver hands on.
+    fn replace_members(&mut self) -> anyhow::Result<(u64, u64)> {
         let (current, ids) = (self.current(), self.network.ids()?);
         let mut leaver = |partition: &Partition| {
             let member = &partition.committee.members[self.coins.below(partition.committee.n() as u64) as usize];
@@ -176,19 +191,29 @@ impl Life<'_> {
         let leavers =
             Vec::from_iter(current.state.partitions().map(&mut leaver).collect::<anyhow::Result<BTreeSet<_>>>()?);
         self.network.local("add", [leavers.len()])?;
-        let leave = |options: &[&str]| {
-            let options = options.iter().map(ToString::to_string).chain([format!("--timeout={}s", PATIENCE.as_secs())]);
-            self.network.local("leave", leavers.iter().map(usize::to_string).chain(options))
-        };
-        let (left, usage) = self.network.watch(|| leave(&["--shares-only"]))?;
-        left.and_then(|()| leave(&[]))?;
-        self.network.destroy(&leavers, Loss::Killed)?;
-        Ok(usage.bytes / current.state.partitions().len() as u64)
+        let folders = self.network.folders()?;
+        let fragments: u64 = leavers.iter().map(|&index| bytes_in(&folders[index].data().join("fragments"))).sum();
+        let options = ["--shares-only".into(), format!("--timeout={}s", PATIENCE.as_secs())];
+        let (left, usage) =
+            self.network.watch(|| self.network.local("leave", leavers.iter().map(usize::to_string).chain(options)))?;
+        self.leavers.extend(leavers);
+        let partitions = current.state.partitions().len() as u64;
+        left.map(|()| (usage.bytes.saturating_sub(fragments) / partitions, fragments / partitions))
+    }
+
+    /// The council may take minutes to let one go.
+    fn switch_off_leavers(&mut self) -> anyhow::Result<()> {
+        let (current, ids, living) = (self.current(), self.network.ids()?, self.network.living()?);
+        let is_free =
+            |&mut index: &mut usize| !current.state.council().needs(self.loader.client().network(), &ids[index]);
+        let free = self.leavers.extract_if(.., is_free).filter(|index| living.contains(index));
+        self.network.destroy(&Vec::from_iter(free), Loss::Killed).map(drop)
     }
 
     /// One node in eight vanishes with its disk, and as many join.
     fn storm(&mut self) -> anyhow::Result<()> {
         let mut living = self.network.living()?;
+        living.retain(|index| !self.leavers.contains(index));
         let draw = |_| living.swap_remove(self.coins.below(living.len() as u64) as usize);
         let victims = Vec::from_iter((0..self.options.nodes / 8).map(draw));
         let gone = self.network.destroy(&victims, Loss::Killed)?;
@@ -220,4 +245,12 @@ impl Life<'_> {
     fn current(&self) -> Arc<Snapshot> {
         self.runtime.block_on(self.loader.client().catch_up())
     }
+}
+
+/// Of the files in a folder and below it. They may come and go meanwhile.
+fn bytes_in(folder: &Path) -> u64 {
+    let size = |entry: fs::DirEntry| {
+        entry.metadata().map_or(0, |it| if it.is_dir() { bytes_in(&entry.path()) } else { it.len() })
+    };
+    fs::read_dir(folder).into_iter().flatten().flatten().map(size).sum()
 }
