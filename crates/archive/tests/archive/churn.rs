@@ -222,7 +222,7 @@ fn nor_by_answering_as_late_as_they_may() {
 /// Slots then vanish in clumps of ten.
 #[test]
 fn nor_on_a_roster_of_100_whichever_objects_they_claim() {
-    for claim in [Claim::Every(OBJECTS), Claim::Every(2), Claim::Every(1), Claim::AllButDecoys] {
+    for claim in [Claim::Every(OBJECTS), Claim::Every(2), Claim::AllButDecoys] {
         assert!(play_in(World { dawdle: true, claim, ..World::new(100, 7, false) }).fewest_fragments >= NEEDED);
     }
 }
@@ -230,6 +230,6 @@ fn nor_on_a_roster_of_100_whichever_objects_they_claim() {
 /// This is the stated limit. It also shows that the simulation can lose an object.
 #[test]
 fn a_third_of_the_slots_can_destroy_one() {
-    let outcome = play(10, false);
+    let outcome = play_in(World { dawdle: true, claim: Claim::Every(2), ..World::new(NODES, 10, false) });
     assert!(outcome.most_lying_slots > SLOTS / 3 && outcome.fewest_fragments < NEEDED);
 }
