@@ -131,6 +131,7 @@ One file for each decision: the problem, the options that were tried, their numb
 - [The archive's fragments](archive-fragments.md)
 - [Fragments on nodes](fragments-on-nodes.md)
 - [Fragments that keep up with their owners](fragments-that-keep-up.md)
+- [The archive's pace, and its cost over a life](archives-pace.md)
 - [Returning drivers](returning-drivers.md)
 - [The council](council.md)
 - [The field's words, in place of our own](words.md)

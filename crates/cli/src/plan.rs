@@ -251,6 +251,7 @@ fn ten_years(years: &[Forecast; 2]) -> Vec<Vec<String>> {
         row("  uploads, the log and 300 jobs a day", &|it| Some(mbit(it.archive?.other_mbit))),
         row("its disk, in a handoff", &|it| Some(gigabytes(it.disk_bytes()))),
         row("  fragments", &|it| Some(gigabytes(it.archive?.disk_bytes))),
+        row("archiving's pace, in times the intake", &|it| Some(figure(it.archive?.pace))),
         row("the yearly risk of losing any trip", &|it| Some(chance(it.yearly_loss()))),
         row("  with an object", &|it| Some(chance(it.archive?.loss))),
         row("a median over 40 million archived trips", &|it| {

@@ -3,10 +3,10 @@
 use ledgerline_ledger::{ENOUGH_SLOTS, SLOTS};
 use serde::Serialize;
 
-use crate::Scenario;
 use crate::odds::{at_least, ever, leavers};
 use crate::repair_sessions::{dealt_by_the_crew, mbit};
 use crate::scenario::HOURS_A_YEAR;
+use crate::{Cost, Scenario};
 
 const DAY_SECONDS: f64 = 86_400.0;
 /// The rows of an object, and how many of its fragments give it back.
@@ -34,8 +34,9 @@ const LOOKING_UP: f64 = 220e6;
 const TESTING: f64 = 6e6;
 /// The elements that a product sends in such a committee.
 const A_PRODUCT_OF_22: f64 = 40.25;
-/// How full such work keeps the links.
+/// How full reading keeps the links, and how full packing kept them beside jobs and uploads. See journal/archives-pace.md.
 const USE: f64 = 0.68;
+const USE_IN_ARCHIVING: f64 = 0.09;
 
 /// A day's jobs: on the summary, on the window, and on 40 million archived trips.
 const JOBS: [f64; 3] = [200.0, 98.0, 2.0];
@@ -59,6 +60,8 @@ pub struct Archive {
     pub fragments_mbit: f64,
     /// For packing, encrypting, checking and counting rows, and for subtracting withdrawn ones.
     pub archiving_mbit: f64,
+    /// How many times the intake a committee could archive between its handoffs. Under one, uploads are in the end refused.
+    pub pace: f64,
     /// For testing uploads, for the log, and for 300 jobs a day.
     pub other_mbit: f64,
     /// How long a dated median takes over 40 million archived trips, if no committee is handed over meanwhile.
@@ -76,7 +79,7 @@ impl Scenario {
 
 impl Archive {
     /// `None` until the partitions have outgrown their windows.
-    pub(crate) fn of(scenario: &Scenario) -> Option<Self> {
+    pub(crate) fn of(scenario: &Scenario, cost: &Cost) -> Option<Self> {
         let [nodes, partitions, n, t] =
             [scenario.nodes, scenario.partitions(), scenario.committee, scenario.t()].map(f64::from);
         let (each, indexed) = (scenario.rows_each(), scenario.indexed());
@@ -97,6 +100,8 @@ impl Archive {
         let jobs = JOBS[0] * partitions * LOOKING_UP + JOBS[1] * indexed * SCANNING + JOBS[2] * read * READING;
         let archiving = uploads_a_day * each * (PACKING + 2.0 * CIPHER + COUNTING);
         let subtracting = WITHDRAWN * rows / 365.0 * (FOR_PAGES + COUNTING);
+        let between_handoffs = (DAY_SECONDS - cost.handoffs_a_day * cost.repair_seconds).max(0.0);
+        let capacity = partitions * n * scenario.link_mbit * USE_IN_ARCHIVING * between_handoffs;
         let log = uploads_a_day * nodes * 2.0 * (230.0 + 73.0 * n);
         Some(Self {
             rows,
@@ -104,6 +109,7 @@ impl Archive {
             disk_bytes: (slots / nodes).ceil() * bytes / NEEDED,
             fragments_mbit: a_node(bytes * (1.0 + (full - left) / NEEDED) * repairs_a_day + reading),
             archiving_mbit: a_node(scale * (archiving + subtracting)),
+            pace: capacity / mbit(scale * (archiving + subtracting)),
             other_mbit: a_node(scale * (jobs + uploads_a_day * TESTING) + log),
             reading_seconds: mbit(scale * read * READING) / (partitions * n * scenario.link_mbit * USE),
             loss: ever(lost_in_a_storm(scenario, due - LATER_BY * t), objects * scenario.storms_a_year),

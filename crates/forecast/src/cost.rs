@@ -18,6 +18,10 @@ const PACKED_ROW: f64 = 4.25;
 /// Those of a summary, and of a key.
 const SUMMARY: f64 = 5.25e6;
 const KEY: f64 = 5.0;
+/// What a summary has besides for the median driver, in all and for each driver, while it has room for them all.
+const DRIVERS_COUNTS: f64 = 4.2e6;
+const DRIVERS_TOTALS: f64 = 1024.0;
+const MOST_DRIVERS: f64 = 182_272.0;
 /// Elements as a driver deals them.
 const DEALT_ROW: f64 = 485.0;
 const DEALT_HEADER: f64 = 513.0;
@@ -76,9 +80,11 @@ impl Cost {
         let contributions = scenario.indexed() / rows / partitions;
         // It then also hands over its window's packs, and two generations of its summary and of its key table.
         let of_archive = |elements: f64| if archives { elements } else { 0.0 };
-        let drivers = of_archive(2.0 * scenario.drivers() / partitions);
+        let own_drivers = scenario.drivers() / partitions;
+        let totals = if own_drivers <= MOST_DRIVERS { DRIVERS_COUNTS + own_drivers * DRIVERS_TOTALS } else { 0.0 };
+        let drivers = of_archive(2.0 * own_drivers);
         let elements = contributions * (rows * (ROW + of_archive(PACKED_ROW)) + HEADER + SEAL_KEY);
-        let elements = elements + of_archive(2.0 * SUMMARY) + drivers * KEY;
+        let elements = elements + of_archive(2.0 * (SUMMARY + totals)) + drivers * KEY;
         let papers_bytes = contributions * (rows * TAG_BYTES + PAPERS_BYTES) + drivers * ACCOUNT_BYTES;
         let disk_bytes = elements * ELEMENT_BYTES + papers_bytes;
         let extent =

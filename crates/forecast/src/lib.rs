@@ -70,7 +70,7 @@ impl Scenario {
             loss: Loss::of(self, &cost, &conditions),
             quorum: Quorum::of(self, &cost, &conditions),
             cost,
-            archive: Archive::of(self),
+            archive: Archive::of(self, &cost),
         })
     }
 }

@@ -1,0 +1,52 @@
+# The archive's pace, and its cost over a life
+
+The archive must outrun a partition's intake of 5.9 padded rows a second three times over, and cost no more late in a network's life than early. **Neither has been shown.** This is how far the measurements got.
+
+## One committee of 22 on home links
+
+    ledgerline-lab bench home --committee 22 --rows 14000 --measure archive --only median,regression --job-every 60
+
+The groups resolve on a window of two thirds of the rows once the links are capped. An upload comes every two seconds, and a job every minute. The command then times archiving, a repair and retiring.
+We ran it six times on 32 idle cores, but only for 160 s each, which saw the first object packed and keyed and no more. It has never been run to its end.
+
+| | Seconds, in the six runs |
+| --- | --- |
+| packing an object of two row groups, and making its keys | 128, 124, 123, 119, 115, 116 |
+| of that, the second row group | 44, 39, 42, 43, 38, 30 |
+
+The object had 2,700 to 4,100 rows, depending on where its batches ended; we did not log which. So packing went at 22 to 35 rows a second, and kept the links 7 to 11% full with the nodes a quarter busy. The simulator had given about 90.
+Packing is a third of a row's bytes, so at that use all the stages come to about 10 rows a second, before handoffs take their part of the day. `plan` now takes 9%.
+
+Those runs were made before [windows came to heed only a standing queue](standing-queues.md). Background work was then held to a twentieth of an idle line, which fits these figures, so the pace should now be better. That is not measured.
+
+| | Rows a second, calculated from 1.2 MB a row |
+| --- | --- |
+| full links | 115 |
+| a third of them, as one attempt at a time gave [the cipher](archive-cipher.md) | 37 |
+| 9% | 10 |
+| the assured twentieth | 5.8 |
+
+If more is needed, the next step is to make several parts of a pack or a page at once, which gave the cipher 2.3 times as much. A part of a pack takes nearly all the room of background work, so that needs smaller parts or another class.
+
+**A committee that is behind retires nothing.** Tables and packs go before the summary's pages, and no object is retired until the summary counts it. Four members on an overloaded machine, with a window of 2,000 rows, took as long over each object
+as the next took to arrive. In eight minutes they confirmed six objects and counted none.
+
+## A long life
+
+`bench life` is meant to reach 100 objects a partition. Two runs were made, on a machine with three to four times as much work as cores, so their seconds mean little. Every answer was right.
+
+**Ten nodes in two committees of four** reached 11 objects a partition in 20 steps, with two storms, and retired 23,584 rows. A handoff took 53 to 62 MB from the seventh step on. Then the benchmark waited for a leaver whom the council
+would not let go. It now leaves such a node running. It also fills an object in every step, and counts the leaver's fragments apart, since those must grow with the archive.
+
+**Eight nodes with one committee,** at `--object-rows 512`, were stopped after nine steps of 20 to 47 s:
+
+| Objects | Retired rows | Indexed | A handoff, MB | Its fragments, MB | Memory, MB | A seat's disk, MB | The state, kB | A median's traffic, MB |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 6 | 1,152 | 2,312 | 29.4 | 0.7 | 187 | 6.5 | 11.8 | 1.7 |
+| 9 | 2,884 | 2,316 | 29.8 | 1.1 | 177 | 6.5 | 14.6 | 1.9 |
+| 13 | 5,200 | 2,292 | 29.5 | 1.6 | 163 | 6.5 | 18.2 | 2.0 |
+
+The state gained 0.9 kB a step, in which there are two jobs, a withdrawal and a new node. Jobs and nodes are dropped from it in time, and withdrawals never. Nine steps cannot tell those apart.
+
+Both runs were made before an archiving partition's summary had totals for every driver who has ever uploaded. Those are 8.2 kB a driver at 512 cities, in each of two generations, so **handoffs now grow with the drivers**, up to 182,000 a partition.
+By `plan`'s assumptions that adds 1.5 GB to a seat in year 1 and 3 GB in year 5, after which the totals are dropped.
