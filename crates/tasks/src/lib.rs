@@ -363,6 +363,7 @@ impl Tasks {
 
     /// Sends a worker's message to another node. The tap sees it as it is, and then in its pouch if it needs one.
     fn send(&self, task: &Task, class: Class, to: &PublicKey, envelope: Envelope) {
+        tracing::trace!(task = ?envelope.task, ?class, to = envelope.to, what = outline(&envelope), size = envelope.size(), "sending");
         let attempt =
             if let message::Message::Step { attempt, .. } = &envelope.message { Some(attempt.0) } else { None };
         let (message, send) =
@@ -444,6 +445,20 @@ impl Tasks {
             }
             sleep(TIMEOUT).await;
         }
+    }
+}
+
+/// What kind of message it is, for a trace of a job's steps.
+fn outline(envelope: &Envelope) -> String {
+    match &envelope.message {
+        message::Message::Step { step, word, .. } => match &**word {
+            message::Word::Note { note, .. } => format!("{step} {:?}", note.header().purpose),
+            _ => format!("{step} word"),
+        },
+        message::Message::Call { .. } => "call".into(),
+        message::Message::Present { .. } => "present".into(),
+        message::Message::Plan(_) => "plan".into(),
+        _ => "other".into(),
     }
 }
 
