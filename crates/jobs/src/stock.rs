@@ -106,7 +106,9 @@ fn occasion(current: &Snapshot, seat: &Seat) -> Option<u64> {
         _ => partition.is_past_halfway(custody),
     };
     // The two halves of a split have one committee, and would both make the same mask batches.
-    (is_wanted && is_due && seat.forebear.is_none()).then(|| state.public().count())
+    let makes_any = is_wanted && is_due && seat.forebear.is_none();
+    // A job has a record when it is asked for, and another when it ends. Only the second should begin a refill anew.
+    makes_any.then(|| state.public().count().saturating_sub(state.jobs().open().len() as u64))
 }
 
 /// How many the median driver takes.
@@ -134,10 +136,11 @@ fn masks_on(shelf: usize, seat: &Seat) -> usize {
     if shelf < ROUNDS { masks_a_round(&seat.format, shelf) } else { FEW }
 }
 
-/// Joins in whenever a member wishes for so many masks.
+/// Joins in whenever a member wishes for so many masks. Once its occasion is over nobody would keep them, so it does not linger.
 fn stand_by(tasks: &Arc<Tasks>, seat: &Seat, work: Digest, masks: usize) -> Running<gadget::Stock> {
     let (network, committee) = (seat.node.network().id_with_rules(), seat.committee.clone());
-    tasks.stand_by(Arc::new(Task { network, work, committee, senders: None }), seat.place, MakeMaskBatch(masks))
+    let task = Arc::new(Task { network, work, committee, senders: None });
+    tasks.stand_by(task, seat.place, MakeMaskBatch(masks)).without_lingering()
 }
 
 impl Stock {

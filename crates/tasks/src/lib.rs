@@ -148,6 +148,15 @@ pub struct Running<O> {
     aftermath: watch::Receiver<Aftermath>,
     missed: watch::Receiver<Vec<Place>>,
     roll: Arc<Mutex<Vec<Place>>>,
+    lingers: bool,
+}
+
+impl<O> Drop for Running<O> {
+    fn drop(&mut self) {
+        if !self.lingers {
+            self.coordinate_at(Pace::Over);
+        }
+    }
 }
 
 /// See [`Worker::aftermath`].
@@ -189,7 +198,14 @@ impl<O> Running<O> {
 
     /// Ends the worker without its lingering, because no other member needs it any more.
     pub fn end(self) {
-        self.coordinate_at(Pace::Over);
+        drop(self.without_lingering());
+    }
+
+    /// Has it [end](Self::end) so whenever this is dropped.
+    #[must_use]
+    pub fn without_lingering(mut self) -> Self {
+        self.lingers = false;
+        self
     }
 
     /// Has the worker tell the coordinators who are calling the roll that what it holds has changed.
@@ -265,8 +281,8 @@ impl Tasks {
         let room = (0..task.places()).map(|_| Arc::new(Semaphore::new(INBOX))).collect();
         let (address, is_repair_session) = ((task.id(), place), program.sole_coordinator().is_some());
         let route = Arc::new(Route { task: task.clone(), inbox, room, lost: Mutex::default(), is_repair_session });
-        let (tasks, running) =
-            (self.clone(), Running { reports, again, news: Arc::default(), aftermath, missed, roll: Arc::default() });
+        let (tasks, (news, roll)) = (self.clone(), Default::default());
+        let running = Running { reports, again, news, aftermath, missed, roll, lingers: true };
         let is_rescue = program.fewest_holders(task.source()) < task.source().quorum();
         // Without the key, the committee has been released, and whoever asked for this is about to find out.
         let Some(keys) = self.keys_for(&task, place, is_rescue) else { return running };
