@@ -49,6 +49,7 @@ One file for each decision: the problem, the options that were tried, their numb
 - [Derived batches, and which columns pay](derived-batches.md)
 - [Each attack test goes red without its defence](attacks.md)
 - [Earlier runs](earlier-runs.md)
+- [Earlier figures](earlier-figures.md)
 - [Estimating a wait on home links](estimates.md)
 - [Every column is used, or asked about](unused-columns.md)
 - [Exact sums](exact-sums.md)

@@ -1,7 +1,7 @@
 # Bugs
 
 Each file says who found a bug, how it showed, its cause, its fix, the test that shows it, and what the fix cost. The [page of known issues](../../docs/reference/known-issues.md) sums up
-those that are open, and [docs/performance.md](../../docs/reference/performance.md#what-the-fixes-cost) times the fixes together.
+those that are open, and [an earlier table](../earlier-figures.md#what-the-fixes-cost) times the fixes together.
 
 ## Open
 
