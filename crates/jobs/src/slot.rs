@@ -113,6 +113,7 @@ impl<O> Slot<O> {
     /// Calls `lacking` when its own inputs should be made again.
     pub(crate) async fn fill(&self, work: &Work, mut running: Running<O>, pace: Pace, mut lacking: impl FnMut()) {
         let mut backoff = Backoff::default();
+        running.stake(work.began);
         loop {
             tokio::select! {
                 () = self.wanted.notified() => running.coordinate_at(if self.is_empty() { pace } else { Pace::Behind }),

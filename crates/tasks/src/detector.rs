@@ -45,8 +45,8 @@ pub struct Detector {
     suspect_list: SuspectList,
     lags: Arc<Lags>,
     peers: Mutex<BTreeMap<PublicKey, Record>>,
-    /// Those whose probes are overdue, until the workers have been told.
-    suspects: Mutex<BTreeSet<PublicKey>>,
+    /// Those whose probes are overdue, and how long each has been silent, until the workers have been told.
+    suspects: Mutex<BTreeMap<PublicKey, Duration>>,
     changed: Notify,
 }
 
@@ -119,9 +119,9 @@ impl Detector {
         self.until(|| self.silent(committee).iter().chain(self.adrift(committee).iter()).next()).await;
     }
 
-    /// Waits for a node whose link stands but whose answer is overdue. It is named again now and then, since a last message
-    /// may have been on its way.
-    pub(crate) async fn next_suspect(&self) -> PublicKey {
+    /// Waits for a node whose link stands but whose answer is overdue, and says for how long it has been silent. It is named again
+    /// now and then, since a last message may have been on its way.
+    pub(crate) async fn next_suspect(&self) -> (PublicKey, Duration) {
         self.until(|| lock(&self.suspects).pop_first()).await
     }
 
@@ -247,7 +247,7 @@ impl Detector {
             }
             let is_missed = silence >= TICK * PATIENCE;
             if overdue % FELLOWS == 1 && (is_missed || self.has_job(&self.node.replica().current().state)) {
-                lock(&self.suspects).insert(id);
+                lock(&self.suspects).insert(id, silence);
                 self.give_up(id, is_missed);
                 was_given_up = true;
             }

@@ -12,7 +12,7 @@ pub mod timing;
 mod turns;
 
 use std::collections::{HashMap, HashSet};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -50,6 +50,8 @@ const QUIET: Duration = Duration::from_secs(6);
 const OUT_OF_TOUCH: Duration = Duration::from_secs(60);
 /// A member whose link has broken is missed after so long. No lag lengthens this, since one that has restarted has nothing on its way.
 const DESERTION: Duration = Duration::from_secs(30);
+/// The longest silence that is borne for the sake of the work that is [at stake](Running::stake). Attempts time out soon after.
+const MOST_FORBEARANCE: Duration = Duration::from_secs(3);
 /// Messages from one place that may wait for one worker. Their bytes count against the sender's link meanwhile.
 const INBOX: usize = 1024;
 /// More than a message has besides its note and its parcel.
@@ -89,6 +91,16 @@ struct Route {
     lost: Mutex<HashSet<PublicKey>>,
     /// Whether it has a sole coordinator, as repair sessions do.
     is_repair_session: bool,
+    /// When the work began that may be lost with one of its members.
+    stake: Arc<OnceLock<Instant>>,
+}
+
+impl Route {
+    /// Whether it is still better to wait for a member that has been silent for so long. Most silences are a machine's pauses.
+    fn forbears(&self, silence: Duration) -> bool {
+        let at_stake = self.stake.get().map_or(Duration::ZERO, |since| since.elapsed().saturating_sub(silence));
+        self.is_repair_session || silence < MOST_FORBEARANCE.min(at_stake / 2)
+    }
 }
 
 enum Delivery {
@@ -148,6 +160,7 @@ pub struct Running<O> {
     aftermath: watch::Receiver<Aftermath>,
     missed: watch::Receiver<Vec<Place>>,
     roll: Arc<Mutex<Vec<Place>>>,
+    stake: Arc<OnceLock<Instant>>,
     lingers: bool,
 }
 
@@ -206,6 +219,11 @@ impl<O> Running<O> {
     pub fn without_lingering(mut self) -> Self {
         self.lingers = false;
         self
+    }
+
+    /// Says that work since some time may have to be done again without a member. The more that is, the longer a silent one is waited for.
+    pub fn stake(&self, since: Instant) {
+        _ = self.stake.set(since);
     }
 
     /// Has the worker tell the coordinators who are calling the roll that what it holds has changed.
@@ -280,9 +298,10 @@ impl Tasks {
         let (missing, missed) = watch::channel(Vec::new());
         let room = (0..task.places()).map(|_| Arc::new(Semaphore::new(INBOX))).collect();
         let (address, is_repair_session) = ((task.id(), place), program.sole_coordinator().is_some());
-        let route = Arc::new(Route { task: task.clone(), inbox, room, lost: Mutex::default(), is_repair_session });
+        let (lost, stake) = (Mutex::default(), Arc::<OnceLock<Instant>>::default());
+        let route = Arc::new(Route { task: task.clone(), inbox, room, lost, is_repair_session, stake: stake.clone() });
         let (tasks, (news, roll)) = (self.clone(), Default::default());
-        let running = Running { reports, again, news, aftermath, missed, roll, lingers: true };
+        let running = Running { reports, again, news, aftermath, missed, roll, stake, lingers: true };
         let is_rescue = program.fewest_holders(task.source()) < task.source().quorum();
         // Without the key, the committee has been released, and whoever asked for this is about to find out.
         let Some(keys) = self.keys_for(&task, place, is_rescue) else { return running };
@@ -408,7 +427,8 @@ impl Tasks {
     /// parcels make a dealer seem so, before anybody knows of the lag, and all would be dealt again for that.
     pub async fn heed_detector(self: Arc<Self>) -> Result<(), NodeError> {
         loop {
-            self.lose_in(self.detector.next_suspect().await, |route| !route.is_repair_session);
+            let (suspect, silence) = self.detector.next_suspect().await;
+            self.lose_in(suspect, |route| !route.forbears(silence));
         }
     }
 

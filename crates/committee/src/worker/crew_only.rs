@@ -50,15 +50,16 @@ impl<P: Program> Worker<P> {
 
     /// Falls back if a plan that this member joins shows a crew-only attempt to have failed somebody who was in it.
     ///
-    /// A link that broke before the check is no reason to, since any attempt would have failed there.
+    /// A member that was lost or fell silent before the check is no reason to, since any attempt would have failed there.
     ///
     /// A liar need not fall back, and its attempts can fail without stalling or naming anybody. So that costs it its turns.
     pub(super) fn weigh_fallback(&mut self, plan: &Plan) {
         let earlier = self.crew_only.take_if(|earlier| earlier.plan.everybody().any(|place| place == plan.coordinator));
         if let Some((Joined { plan: earlier, is_relapse }, fallback)) = earlier.zip(self.program.fallback()) {
             let is_cut_short = |run: &Run<_>| {
-                earlier.crew(&self.task).iter().any(|member| run.lost.contains(member))
-                    && !run.attempt.has_reached_check()
+                let is_gone =
+                    |place| run.lost.contains(&place) || !self.host.suspect_list.is_expected(&self.node(place));
+                earlier.crew(&self.task).into_iter().any(is_gone) && !run.attempt.has_reached_check()
             };
             if !self.following[&earlier.coordinator].run.as_ref().is_some_and(is_cut_short) {
                 fallback.take();
