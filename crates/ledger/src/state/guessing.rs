@@ -5,15 +5,16 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use ledgerline_query::Question;
+use ledgerline_query::{MAX_CITIES, Question};
 use ledgerline_sharing::Digest;
 
 use super::State;
 use crate::{Declaration, Feature, Job, JobId, Network, Stage};
 
-/// How many are kept, and how long each may be.
+/// How many are kept.
 const MOST: usize = 8;
-const MOST_BYTES: usize = 8 << 10;
+/// Each has room for two figures of every city, such as a median and a count, and for what frames them.
+const MOST_BYTES: usize = MAX_CITIES * (2 * size_of::<i128>() + 16);
 /// A guess serves while the pool has changed by at most its rows a city, cubed, over this. About one job in 30 then misses.
 /// See journal/starting-from-the-last-answer.md.
 const STEADINESS: u128 = 1 << 26;

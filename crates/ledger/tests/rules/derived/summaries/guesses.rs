@@ -1,6 +1,6 @@
 //! The last answers, from which the same questions start.
 
-use ledgerline_query::Question;
+use ledgerline_query::{MAX_CITIES, Outputs, Question};
 
 use super::*;
 use crate::jobs::{outcome, weighing};
@@ -39,6 +39,15 @@ fn a_question_starts_from_its_own_last_answer_until_the_pool_has_changed_too_muc
     );
     log.save(200..250, ALL);
     assert_eq!([5, 6].map(|outputs| run(&mut log, 0, outputs)), [None, Some(5)]);
+}
+
+#[test]
+fn an_answer_with_a_median_and_a_count_of_every_city_is_kept() {
+    let (mut log, _) = summarised();
+    let (job, outputs) = (ask(&mut log, 0), Outputs::Cells(vec![Some(vec![2000, 80_000]); MAX_CITIES]));
+    let outcome = Outcome { answer: Answer::Published(borsh::to_vec(&outputs).unwrap()), ..outcome(&log, job) };
+    log.apply(&Entry::Outcome(log.attest(FIRST, &[0, 1], outcome))).unwrap();
+    assert!(run(&mut log, 0, 1).is_some());
 }
 
 #[test]
