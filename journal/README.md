@@ -50,6 +50,7 @@ One file for each decision: the problem, the options that were tried, their numb
 - [Each attack test goes red without its defence](attacks.md)
 - [Earlier runs](earlier-runs.md)
 - [Earlier figures](earlier-figures.md)
+- [Where a job's time goes on one committee](where-the-time-goes.md)
 - [Estimating a wait on home links](estimates.md)
 - [Every column is used, or asked about](unused-columns.md)
 - [Exact sums](exact-sums.md)

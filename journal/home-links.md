@@ -4,7 +4,7 @@
 
 Every benchmark ran on loopback or in a data centre, where bytes and round trips are nearly free. A prototype in Python and C put `bc11aa1`'s committee of 22 behind links of 50 Mbit/s
 and 60 ms. A median of 2,000 trips then took 12 s and 88 round trips, and a repair used 17% of the link. Work on speed needs those figures from a command that anybody can run again,
-on two releases by turns. That is [`bench home`](../docs/reference/performance.md#home-links).
+on two releases by turns. That is [`bench home`](../docs/reference/performance.md#measuring).
 
 ## The choices
 

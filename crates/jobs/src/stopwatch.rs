@@ -118,9 +118,9 @@ impl Stopwatch {
         (*last, *before) = (Some((round, phase)), now);
     }
 
-    /// Notes that the log has ended the job.
+    /// Notes that the log has ended the job. A committee that never sat has had no phases.
     pub(crate) fn stop(&self) {
-        let round = lock(&self.last).0.map_or(0, |(round, _)| round);
+        let Some((round, _)) = lock(&self.last).0 else { return };
         self.end(round, Phase::Publish);
     }
 }
