@@ -44,7 +44,7 @@ Just after the restart on B, with no uploads, a first median took 17.9 s, the ne
 
 ## Where the time goes
 
-These are single jobs under uploads and churn, from `bench phases`. The *limit* is calculated: a round's 40 hops of 30 ms, and each member's bytes at 50 Mbit/s, as in [the roofline](../docs/reference/performance.md#the-roofline-of-a-scan), with a second for the tree.
+These are single jobs under uploads and churn, from `bench phases`. The *limit* is calculated: a round's 40 hops of 30 ms, and each member's bytes at 50 Mbit/s, as in [the roofline](../docs/reference/performance.md#the-limits), with a second for the tree.
 The median driver also has one chunk of 165 hops, for its recent drivers. The shares of time are of the first 90% of the partitions' members in each phase, and after a semicolon of the home's.
 
 | | Wait, s | Limit, s | Computing, % | Disk, % | Sending, % | Waiting for: fellows | the tree | the log | the home |
