@@ -46,6 +46,21 @@ The last was found when the first three still left a shelf empty after 15 s. A r
 Those that had been given up lingered for as long as their links lagged, which they themselves saw to. The trace showed three at once. Bays lingered so beside the next job,
 which probably explains [the regressions that sent 9 to 16 MB](reference-runs.md#rules-4-against-rules-3-at-a-fifth-of-the-reference).
 
+Two more came of [the run at full size](full-size-on-home-links.md), and were measured only there, together.
+
+- **The last answer is kept up to 24 kB, for 8.** A median under churn took 10.6 and 11.5 s, for 15 to 26.
+- **A job waits out a member's silence for half its own age, up to 3 s.** A pause of a second used to end every chunk with that member in its crew. The coordinator's probe expired first, so the others took the retry
+  for a liar's work, and fell back to ordinary attempts. Now a silent member is no reason to. Of 32 partitions 15 to 17 still fell back, for 17 to 29, and the windowed median took 191 s for 300, once each.
+  A member that is really gone, with its link still open, costs an older job up to 2 s more.
+
+## What stands in the way
+
+- **Standard questions: hops.** The 85 above are 2.6 s, and the tree adds 8. All that we found to cut is below, and comes to about a dozen.
+- **Scans at full size: the fall-back.** Partitions that kept to crew-only attempts summed the windowed median in 52 s, and the job took 191. What still sets it off was not traced. By the code, any member that misses
+  a chunk's result does, and a later round's ordinary attempt cannot use what only a crew has kept, so it works the earlier rounds out again. Falling back for one round only, or keeping those columns for all, is the next thing to try.
+- **The median driver: reading its figures,** which takes 11 to 15 s a round at full size, over half of that on the core and the disk.
+- Packed sharing in flight was not tried. It would lower the limit, and at full size scans are seven times that.
+
 ## Tried, and dropped
 
 | Trial | Result |
