@@ -52,11 +52,13 @@ impl Keeping {
     pub async fn run(self: Arc<Self>, seating: Arc<Seating>) -> Result<(), NodeError> {
         let spill_store = OnceLock::new();
         let keep = |seat: Arc<Seat>| {
-            let canvass = Canvass::new(seat.clone(), self.tasks.detector.clone(), self.timing(seat.tenure.partition));
+            // Each remembers its own idlers. Whoever signs for no derived batch may not be passed over in a repair for that.
+            let [canvass, of_derived] = [(); 2]
+                .map(|()| Canvass::new(seat.clone(), self.tasks.detector.clone(), self.timing(seat.tenure.partition)));
             let spill_store = spill_store.get_or_init(|| SpillStore::at(&seat.node, Use::Parts)).clone();
             let repairer = Repairer::new(seat.clone(), self.tasks.clone(), canvass.clone(), spill_store);
             let retirer = Retirer::new(seat.clone(), self.tasks.clone(), canvass.clone());
-            let deriver = Deriver::new(seat.clone(), self.tasks.clone(), canvass);
+            let deriver = Deriver::new(seat.clone(), self.tasks.clone(), of_derived);
             self.keepers.send_modify(|all| {
                 all.retain(|_, keepers| keepers.repairer.strong_count() > 0);
                 all.insert(

@@ -130,34 +130,38 @@ async fn trips_that_were_split_in_dropped_blocks_and_then_packed_by_one_half_sti
     all_count(&network, &rows);
 }
 
-/// The log has confirmed some objects, and has retired so many batches. The dropped blocks retire more, and hand on only a later table.
-fn retire_in_dropped_blocks(retired: usize) {
+/// The log has so many batches, of which the last four fill the window. The dropped blocks retire two more, and hand on only a later table.
+fn retire_in_dropped_blocks(batches: u64) -> (Cooperative, Vec<Row>) {
     let network = Cooperative::up(&format!("{UNGUARDED} --committee 4 --nodes 4 --council 4 {}", retiring()));
-    let rows = load_objects(&network, retired + 4, 1);
-    await_archived(&network, retired as u64 + 4);
-    await_destroyed(&network, retired as u64);
+    let (rows, retired) = (load_objects(&network, batches as usize, 1), batches.saturating_sub(4));
+    if batches >= 4 {
+        await_archived(&network, batches);
+    }
+    await_destroyed(&network, retired);
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let (client, _entered) = (runtime.block_on(connect(&network)), runtime.enter());
     runtime.block_on(async { pass(&network, &client, &FOUNDERS, all_hold(&client, Position(0)).await).await });
     let put_back = back_up_logs(&network, FOUNDERS);
     network.local("add", "4 --no-council").ok();
     network.local("leave", "0 1 2 3 --shares-only --timeout 180s").ok();
-    load_objects(&network, 2, 2);
-    await_destroyed(&network, retired as u64 + 2);
+    load_objects(&network, (retired + 6 - batches) as usize, 2);
+    await_destroyed(&network, retired + 2);
     decree_from_long_ago(&network, put_back);
-    all_count(&network, &rows);
+    (network, rows)
 }
 
 #[test]
 #[ignore = "takes six epochs of real time; run by `make check-slow`"]
 fn trips_that_were_retired_in_dropped_blocks_still_count() {
-    retire_in_dropped_blocks(2);
+    let (network, rows) = retire_in_dropped_blocks(6);
+    all_count(&network, &rows);
 }
 
 #[test]
 #[ignore = "takes five epochs of real time; run by `make check-slow`"]
 fn so_do_those_of_a_partitions_first_retirement() {
-    retire_in_dropped_blocks(0);
+    let (network, rows) = retire_in_dropped_blocks(4);
+    all_count(&network, &rows);
 }
 
 fn of_one_driver(network: &Cooperative, trips: u64, seed: u64) -> Vec<Row> {
@@ -331,4 +335,18 @@ fn no_member_sends_its_zeros_to_an_earlier_committee() {
         all
     };
     assert!(!runtime.block_on(in_time("it sends to its own committee", sends_all)));
+}
+
+mod open_bugs {
+    use super::*;
+
+    #[test]
+    #[ignore = "takes five minutes of real time; run by `make check-slow`"]
+    #[should_panic(expected = "the heirs wait for good")]
+    fn trips_that_were_both_archived_and_retired_in_dropped_blocks_still_count() {
+        let (network, rows) = retire_in_dropped_blocks(3);
+        let ran = network.run(&["query", "SELECT count(*) FROM trips", "--timeout", "180s"]);
+        assert_eq!(ran.code, Some(0), "the heirs wait for good");
+        all_count(&network, &rows);
+    }
 }

@@ -157,7 +157,12 @@ impl Deriver {
     async fn work_through(&self, deriving: &Arc<Deriving>, workers: &mut BTreeMap<usize, Running<Shares>>) {
         let (sealing, mut tries, mut lacks) = (deriving.sealing(), Tries::default(), vec![0u32; deriving.sealing()]);
         let (mut wanted, mut begun) = (Vec::from_iter((0..=sealing).map(|step| !deriving.has(step))), None);
-        let mut deadline = None;
+        let (mut deadline, mut sealer) = (None, None);
+        let (committee, suspect_list) = (&self.seat.committee, self.tasks.suspect_list());
+        // One that can never have the last part says so at once.
+        if !deriving.may_have_every_part().await {
+            workers.extend((0..=sealing).map(|step| (step, self.stand_by(deriving.step(step)))));
+        }
         loop {
             if !wanted[..sealing].contains(&true) {
                 deriving.conclude(&self.tasks.scheduler).await;
@@ -182,6 +187,9 @@ impl Deriver {
                 () = sleep_until(deadline.unwrap_or_else(Instant::now)), if deadline.is_some() => {
                     // The sealing is cheap, so it has a second chance by itself.
                     let first = if tries.is_empty() { sealing } else { deriving.stages };
+                    if let Some(sealer) = sealer.take() {
+                        suspect_list.mark_coordinator(sealer, FIRST_PATIENCE.as_secs_f32());
+                    }
                     tries.add(!wanted[sealing]);
                     wanted[first..].fill(true);
                     (begun, deadline) = (None, None);
@@ -201,8 +209,14 @@ impl Deriver {
                 continue;
             }
             let derivation = self.keep_sealed(deriving, coordinator, name, output);
+            let id = committee.members[coordinator].id;
             if coordinator == self.seat.place {
-                self.submit(derivation, name, deriving.outline()).await;
+                self.submit(derivation, (name, workers[&step].roll()), deriving.outline()).await;
+            } else if suspect_list.wastes_turns(committee, &id) {
+                // It has kept sealings from the log, so this member goes on to make its own.
+                (wanted[step], begun) = (sealer.is_none(), None);
+            } else {
+                sealer = Some(id);
             }
         }
     }
@@ -240,12 +254,20 @@ impl Deriver {
         Some(ousted)
     }
 
-    async fn submit(&self, derivation: Derivation, sealing: Digest, outline: Option<Arc<Outline>>) {
+    /// Only those on the sealing's roll can sign, so no other is waited for.
+    async fn submit(
+        &self,
+        derivation: Derivation,
+        (sealing, roll): (Digest, Vec<Place>),
+        outline: Option<Arc<Outline>>,
+    ) {
         let (node, present) = (&self.seat.node, self.tasks.detector.of(&self.seat.committee).await);
+        let present = present.among(roll.into_iter().collect());
         // The statement's short life begins at the last block's date.
         node.follower().wake().await;
         let made_ms = node.caught_up().await.tip.moment.time_ms;
         let attested = self.canvass.attest(present, Derivation { made_ms, ..derivation }, Certify).await;
+        self.canvass.note_idlers(present.without(attested.signatures.iter().map(|it| usize::from(it.0)).collect()));
         let (batch, holders) = (attested.statement.batch, attested.signatures.len());
         tracing::info!(tenure = ?self.seat.tenure, ?batch, holders, "made a derived batch");
         if holders >= self.seat.committee.quorum() {

@@ -66,6 +66,12 @@ impl Deriving {
         self.parts.get(step).is_some_and(|part| part.any().is_some())
     }
 
+    /// Whether this member has a result of each part, or holds what that reads.
+    pub(crate) async fn may_have_every_part(self: &Arc<Self>) -> bool {
+        let own = self.clone();
+        blocking(move || (0..own.sealing()).all(|part| own.has(part) || own.held(part).is_some())).await
+    }
+
     pub(crate) async fn keep(&self, part: usize, coordinator: Place, name: Digest, columns: Shares) {
         // Every attempt opens the same ciphertext, so any result will do.
         let is_public = self.recipe.table().is_some() && part > 0;
