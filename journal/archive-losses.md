@@ -77,3 +77,20 @@ Heirs cannot recover an object that the log never confirmed, or one of a partiti
 
 `--scenario retirement` had stalled at seeds 3, 8, 9 and 19 on an earlier build. Before any of these changes all twenty passed, so we could not see the cause again. A seed takes 35 s of a core, which is why `make test` has one, and `make check-slow` the rest.
 The simulator has no decrees, so those are tried on real processes, at six stages.
+
+**Beside a liar, 11 of 40 seeds failed** (eight kinds, five seeds each). None lost a trip. Each waited over ten minutes for the summary, without which nothing is retired or erased, and a generation has over twenty pages. These are single runs, in virtual time.
+
+| Cause | A page took | Mend | Then |
+| --- | --- | --- | --- |
+| each page decrypted the withdrawn rows again | 9.7 s | an update decrypts once | the seed passed |
+| a member without shares was waited for, at the sealing's roll call and for its signature | 14 s | it answers at once that it has nothing, and only those on the roll are asked to sign | 1 s |
+| a coordinator kept its sealing from the log | 33 s, in its turns | it is marked as wasting its turns, and others seal beside it | 0.2 s, and now and then 20 s |
+| a member on the roll did not sign | 5 s | it is remembered for two minutes, and gets a glance | the five seeds passed |
+
+The first three came in one build, so their gains were not timed apart.
+We thought of letting any member post a sealing. But a liar could then keep an honest coordinator's place on disk pledged for ever.
+
+## Found by reading
+
+- Signatures for `--unreadable` never lapsed, so one last group could have given up sound trips months later. They now count for three days.
+- A forced retirement waits for no job. One that came while a job fetched its retired rows would have left the batches between the two boundaries out of both cuts. The job now cuts again. No test has that order of events.

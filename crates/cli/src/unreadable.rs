@@ -13,12 +13,14 @@ use crate::Failure;
 pub async fn target(client: &Client, id: PartitionId, petition: &Path) -> Result<Target, Failure> {
     let current = client.catch_up().await;
     let partition = current.state.partition(id).map_err(Failure::bad_input)?;
-    let begun = match files::read::<Resolved<Target>>(petition).map(|earlier| earlier.resolution) {
-        Ok(Target::Unreadable { partition, batches }) if partition == id => Some(batches),
-        _ => None,
+    let (begun_ms, begun) = match files::read::<Resolved<Target>>(petition).map(|earlier| earlier.resolution) {
+        Ok(Target::Unreadable { partition, begun_ms, batches }) if partition == id => (begun_ms, Some(batches)),
+        _ => (current.tip.moment.time_ms, None),
     };
     if let Some(batches) = begun.clone().filter(|batches| partition.has_given_up(batches)) {
-        return Ok(Target::Unreadable { partition: id, batches });
+        return Ok(Target::Unreadable { partition: id, begun_ms, batches });
+    } else if !Target::is_current(begun_ms, current.tip.moment) {
+        return Err(Failure::Refused("that petition was not begun in the last three days; begin another".into()));
     }
     let table = partition.standing_table().or(partition.archive().table());
     let table = table.ok_or_else(|| Failure::Refused(format!("partition {id} has archived nothing")))?;
@@ -36,5 +38,5 @@ pub async fn target(client: &Client, id: PartitionId, petition: &Path) -> Result
     if batches.is_empty() || !batches.without(&found).is_empty() {
         return Err(Failure::Refused(format!("those objects of partition {id} have the fragments that they need")));
     }
-    Ok(Target::Unreadable { partition: id, batches })
+    Ok(Target::Unreadable { partition: id, begun_ms, batches })
 }

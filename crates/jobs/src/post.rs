@@ -151,6 +151,17 @@ impl Post {
 
     /// Waits until the committee has sat, and cuts its rows for a round: around a summary or figures, if the round can read those.
     pub(crate) async fn rows(&self, leg: &Leg, summary: Option<Summary>, held: HeldFigures) -> Arc<Rows> {
+        let boundary = || self.boundary(&self.work.node.replica().current());
+        loop {
+            // A forced retirement waits for no job. The batches that it takes meanwhile would be read neither from the archive nor here.
+            let (before, rows) = (boundary(), self.cut(leg, summary.clone(), held.clone()).await);
+            if boundary() == before {
+                return rows;
+            }
+        }
+    }
+
+    async fn cut(&self, leg: &Leg, summary: Option<Summary>, held: HeldFigures) -> Arc<Rows> {
         let uncut = self.uncut.subscribe().wait_for(Option::is_some).await.ok().and_then(|uncut| uncut.clone());
         let ((seat, _, uncut), round) = (uncut.expect("the post holds the sender"), leg.round.clone());
         let has_totals = summary.as_ref().is_some_and(|it| it.has_totals(self.work.format.schema()));

@@ -19,6 +19,8 @@ use crate::{
 const LONGEST_WAIT_MS: u64 = 30 * 86_400_000;
 /// How far a withdrawal's time may be from the log's. One that is held back cannot surprise its driver for longer.
 const WITHDRAWAL_LIFE_MS: u64 = 3_600_000;
+/// How long the groups have to sign for unreadable objects.
+const UNREADABLE_LIFE_MS: u64 = 3 * 86_400_000;
 
 /// The entry that excludes uploads.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -139,9 +141,18 @@ pub enum Target {
     Unreadable {
         /// Whose.
         partition: PartitionId,
+        /// When the first group found so, by the council's clock.
+        begun_ms: u64,
         /// Their numbers.
         batches: Ranges,
     },
+}
+
+impl Target {
+    /// Whether signatures for unreadable objects count at some time. Kept for longer, they could give up one whose owners had come back.
+    pub fn is_current(begun_ms: u64, now: Moment) -> bool {
+        now.time_ms.checked_sub(begun_ms).is_some_and(|age_ms| age_ms <= UNREADABLE_LIFE_MS)
+    }
 }
 
 impl Statement for Target {

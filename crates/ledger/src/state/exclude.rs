@@ -83,7 +83,7 @@ impl State {
                 // That comes before the signatures, which may have been a majority then and be none now.
                 let is_in_force = match &resolved.resolution {
                     Target::Driver(driver) => self.exclusions.is_revoked_by_groups(driver),
-                    Target::Lost { partition, batches, .. } | Target::Unreadable { partition, batches } => {
+                    Target::Lost { partition, batches, .. } | Target::Unreadable { partition, batches, .. } => {
                         self.partition(*partition)?.has_given_up(batches)
                     }
                 };
@@ -101,7 +101,8 @@ impl State {
                         let is_whole = whole(self.partition(*partition)?);
                         self.lose(*partition, &if is_whole { lost } else { Ranges::default() }, batches)?;
                     }
-                    Target::Unreadable { partition, batches } => {
+                    Target::Unreadable { partition, begun_ms, batches } => {
+                        Target::is_current(*begun_ms, now).then_some(()).ok_or(Rejection::Expired)?;
                         self.lose(*partition, &self.partition(*partition)?.only_archived(&self.roster), batches)?;
                     }
                 }

@@ -70,7 +70,8 @@ impl Run {
     fn give_up_objects(&self, batches: impl Fn(&Partition) -> Ranges) -> Result<(), Violation> {
         let state = &self.nodes.council.current().state;
         let partition = state.partitions().next().expect("committees have been drawn");
-        let target = Target::Unreadable { partition: partition.id, batches: batches(partition) };
+        let begun_ms = self.nodes.council.current().tip.moment.time_ms;
+        let target = Target::Unreadable { partition: partition.id, begun_ms, batches: batches(partition) };
         self.give_up_as(partition, &batches(partition), target)
     }
 

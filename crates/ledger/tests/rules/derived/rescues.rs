@@ -75,3 +75,15 @@ fn an_object_is_made_again_in_a_handoff_that_waits_for_the_lost_shares_of_a_late
     log.spoil_as(false, 0, ALL).unwrap();
     assert_eq!((log.state.may_draft(log.first()), log.due()), (true, vec![Derived::pack(0)]));
 }
+
+/// Its owners may have come back since.
+#[test]
+fn signatures_for_an_unreadable_object_lapse_and_cannot_be_dated_ahead() {
+    let (mut log, _) = retired();
+    let begun_at = |begun_ms| Target::Unreadable { partition: FIRST, begun_ms, batches: (0..2).into() };
+    let first_ms = log.now.time_ms;
+    log.wait(4 * crate::exclusions::DAY_MS);
+    let now_ms = log.now.time_ms;
+    assert_eq!([first_ms, now_ms + 1].map(|ms| exclude(&mut log, begun_at(ms), 3)), [Err(Rejection::Expired); 2]);
+    exclude(&mut log, begun_at(now_ms - crate::exclusions::DAY_MS), 3).unwrap();
+}

@@ -221,7 +221,8 @@ fn an_object_that_is_all_that_is_left_of_a_batch_is_not_spoilt_but_the_groups_ca
     let (mut log, _) = ripe();
     lose(&mut log, ALL, (1..2).into());
     assert_eq!(log.spoil(0, ALL), Err(Rejection::Outdated));
-    let unreadable = |batches: Ranges| Target::Unreadable { partition: FIRST, batches };
+    let begun_ms = log.now.time_ms;
+    let unreadable = |batches: Ranges| Target::Unreadable { partition: FIRST, begun_ms, batches };
     assert_eq!(exclude(&mut log, unreadable((0..2).into()), 3), Err(Rejection::NotLost));
     exclude(&mut log, unreadable((1..2).into()), 3).unwrap();
 }
@@ -261,7 +262,8 @@ fn a_later_table_takes_the_place_of_a_lost_one() {
 #[test]
 fn the_summary_goes_with_an_object_that_is_given_up() {
     let (mut log, table) = ripe();
-    let unreadable = |batches: Range<u64>| Target::Unreadable { partition: FIRST, batches: batches.into() };
+    let begun_ms = log.now.time_ms;
+    let unreadable = |batches: Range<u64>| Target::Unreadable { partition: FIRST, begun_ms, batches: batches.into() };
     assert_eq!(exclude(&mut log, unreadable(0..2), 3), Err(Rejection::NotLost), "its rows are still indexed");
     log.retire(4).unwrap();
     assert!(exclude(&mut log, unreadable(0..2), 2).is_err());
