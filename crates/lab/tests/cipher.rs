@@ -216,8 +216,10 @@ fn an_attempt_with_a_wrong_product_opens_nothing_and_a_sound_one_only_the_cipher
     sim.set_conduct((first_crew(&cast)[0] + 1) % 4, openings.clone());
     finish(&mut sim);
     // The others are the blinded tests of the keys, which come before any product of the cipher.
-    let of_rows =
-        Vec::from_iter(openings.0.lock().unwrap().iter().copied().filter(|it| it.1 > 4 * plain.drivers.len()));
+    let (of_rows, of_keys): (Vec<_>, Vec<_>) =
+        openings.0.lock().unwrap().iter().copied().partition(|it| it.1 > 4 * plain.drivers.len());
+    let tested = BTreeSet::from_iter(of_keys.iter().filter(|it| it.1 == 4 * plain.drivers.len()).map(|it| it.0));
+    assert_eq!(tested.len(), of_keys.len(), "an attempt tests the keys once, and opens nothing else");
     let [(attempt, len)] = of_rows[..] else { panic!("one opening is all") };
     assert_eq!(len, plain.rows.len() + plain.uploads.len());
     assert!(!liars[0].told().is_empty() && liars[0].told().iter().all(|lie| lie.at.attempt != attempt));

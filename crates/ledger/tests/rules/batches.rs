@@ -173,7 +173,9 @@ fn one_that_passes_nobody_over_may_be_slow_to_reach_the_log() {
     let mut log = Log::founded(4, 0);
     log.save(0..1, &[0, 1, 2]);
     let entry = resharing(&log, 0, &[0, 1, 2, 3], &[]);
-    log.now.time_ms += Resharing::LIFE_MS;
+    log.now.time_ms += Resharing::LIFE_MS + 1;
+    assert_eq!(log.apply(&entry), Err(Rejection::Outdated));
+    log.now.time_ms -= 1;
     log.apply(&entry).unwrap();
     assert_eq!(holders(&log), [0, 1, 2, 3]);
 }

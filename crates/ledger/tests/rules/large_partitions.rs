@@ -50,7 +50,7 @@ impl Log {
 fn a_large_committee_waits_for_a_second_vacancy_and_under_rules_3_only_with_a_large_partition() {
     let large = (1 << 21) + 4;
     let cases = [(4, 22, 4, true), (4, 19, large, false), (3, 22, large, true), (3, 22, 1 << 21, false)];
-    for (rules, seats, rows, waits) in cases {
+    for (rules, seats, rows, waits) in cases.into_iter().chain([(3, 19, large, false)]) {
         let mut log = Log::with_seats_under(Rules(rules), seats);
         log.grow_by(rows);
         assert_eq!(log.is_repaired_without(1), !waits, "{seats} seats, {rows} rows");

@@ -88,7 +88,11 @@ impl Run {
             }
         }
         let decrypt = |listing: Listing| Some((listing.upload.digest, decrypt(&keys, &listing)?));
-        let packed = BTreeMap::from_iter(self.listings_on_disk().into_iter().filter_map(decrypt));
+        let listings = self.listings_on_disk();
+        if repeats_a_keystream(&listings) {
+            return Err("has encrypted different rows under one keystream");
+        }
+        let packed = BTreeMap::from_iter(listings.into_iter().filter_map(decrypt));
         let unpack = |row: &[Fp]| format.pack().unpack(row)[0].clone();
         let archived = packed.values().flat_map(|rows| rows.chunks(format.pack().bits.len()).map(unpack));
         let all = trips.into_values().flatten().chain(archived);
@@ -126,6 +130,13 @@ fn has_reached(partition: &Partition, stage: KeyStage) -> bool {
         KeyStage::Confirmed => archive.table().is_some(),
         KeyStage::HandedOver => archive.table().is_some() && partition.outgoing().next().is_some(),
     }
+}
+
+/// Equal key checks show equal keystreams. If one covered a row and later its erasure, the difference would be the trip.
+fn repeats_a_keystream(listings: &[Listing]) -> bool {
+    let (mut seen, all) = (BTreeMap::new(), listings.iter().filter_map(|it| Some(&it.rows.as_ref()?.ciphertext)));
+    let mut encrypted = all.filter(|it| it.key_check != Fp::ZERO);
+    encrypted.any(|it| *seen.entry(it.key_check.value()).or_insert(&it.elements) != &it.elements)
 }
 
 /// An upload's packed rows, if any two of some keys pass its key check. No key is trusted to be where the directory says.
