@@ -8,6 +8,7 @@ LONGEST = [
     "test_against_duckdb.py",
     "test_study.py",
     "test_samples.py",
+    "test_archive.py",
     "test_editions.py",
     "test_prying.py::test_none_does",
     "test_exclusions.py",
