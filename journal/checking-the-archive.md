@@ -3,6 +3,9 @@
 The archive destroys original shares. The [checker](../docs/contributing/checker.md) had never run with it on, and its only reader had been [its reviewer](review-of-the-archive.md).
 This is the record of somebody who wrote none of it, and tried to lose a trip, get a wrong answer or read erased rows.
 
+**The archive stays off by default.** No answer was wrong, and no path to erased rows was found. But trips were lost within the first quarter of an hour, the mends are new, and progress under faults is not shown.
+Leaving it off costs a petition, long before a partition is full. Turning it on cannot be undone.
+
 ## Two ways to lose every archived trip
 
 Both keep within the assumptions of the promises: one node fails at a time, and the next only once `status` shows n holders everywhere. Neither loses anything without the archive.
@@ -14,8 +17,33 @@ Both were found by reading, and then shown on real processes of 7c408a85, with t
 | `disks_wiped_in_turn` | Of 22 nodes, the 18 outside one committee restart in turn without their fragments | After 55 s a census was never answered again. No member had counted the fragments since its handoff |
 
 Committees mend in seconds, and fragments mended by the hour: an absent owner kept its slots that long, and nobody asked for a census. The earlier tests all had short epochs, which shrink that hour.
+With [the mend](fragments-that-keep-up.md), each case passed once. The machine was saturated then, which slows the strikes too. A large archive is repaired no faster than links allow, so "one at a time" must there wait for `fewest_fragments` as well.
+
+## The record
+
+Soaks and ordeals take `--indexed-rows`. An ordeal then demands further retirements and the median driver after each round, sends whole files from new phones, and fails unless retired trips were resent, withdrawn and counted.
+It has two more faults: `power`, which drops unsynced writes, and `hollow`, which zeroes a running node's fragments.
+
+Committees had 4 seats. One to four networks shared four cores with compilers, at a load of 40 to 280 on 32 cores. Every run that was started is here.
+
+| Run | Commit | Faults that struck | Retired rows | Answers, all exact | Failure |
+| --- | --- | --- | --- | --- | --- |
+| ordeal, 12 nodes, epochs of 24 s | 7c408a85 | rot, cut, kill, power, pause | 1,852 | 32 | progress: a queue of 16 jobs |
+| the same | 7c408a85 | two decrees beside old disks, cuts, kills | 1,216 | 41 | progress: likewise |
+| the same, with analysts who pause | 7c408a85 | those of the first, an old disk, a wipe, leaving | 3,324 | 31 | progress, after ten minutes |
+| 120 questions against DuckDB, epochs of 15 s | 7c408a85 | none, but 41 handoffs | all before the last third | 122 | progress: two jobs |
+| ordeal, 8 nodes, epochs of 30 s | 7c408a85 | none | 0 | | the checker's own: it sent too few rows to push the first batch out |
+| the same | 7c408a85 | three liars, power, kills, cuts, pauses, rot | 21,824 | 59 | progress: a census at the end. P51: `cancel` exited with 2 for a job that the log never had |
+| ordeal, 8 nodes, epochs of 40 s | 8d7911ac | a decree beside an old disk | 2,584 | 1 | progress: a queue of 13 jobs |
+| soak, epochs of 20 s; stopped after its failure | 8d7911ac | leaving, new and old disks, a replacement, a liar, a new city | 2,092 | 39 | progress: a census |
+
+Where the failure was traced it was K20. Each new committee fetches and restores the retired rows again, for each job, before it sums anything. In the soak the fetch alone took 6 to 10 s of an epoch of 20, for 52 tiny objects.
+The parts of `make check` were given longer epochs and less traffic after the first of these runs, while they were being written. That is a choice of workload, and no mend.
+One node reached 814 MB, with four jobs that each restored 22,000 rows.
 
 ## Found by reading, and not run
+
+All four have been mended since. Signatures now lapse in three days, which narrows the first and does not close it.
 
 | Where two things meet | What would happen |
 | --- | --- |
