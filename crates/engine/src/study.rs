@@ -57,7 +57,10 @@ impl Job {
                 study.audit.as_ref().map(|_| Self::checked(format.clone(), plan.clone().into(), terms, None, false));
             let (plausible, decided) = (steps(study, |_| true), Mutex::default());
             let own = StudyJob { format, terms, study: study.clone(), audit: audit.transpose()?, plausible, decided };
-            for (step, name) in own.plausible.iter().zip(study.names()) {
+            // A question that a revision repeats may have been refused, and is then refused alone again.
+            for (_, (step, name)) in
+                own.plausible.iter().zip(study.names()).enumerate().filter(|it| !study.repeats(it.0))
+            {
                 own.job(step).map_err(|why| why.of(name))?;
             }
             let first = own.parts().next().expect("without an audit, every question is run").clone();

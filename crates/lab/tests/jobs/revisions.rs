@@ -81,6 +81,13 @@ fn what_was_published_is_had_again_beside_keys_that_leave_nobody_to_count() {
 }
 
 #[test]
+fn a_question_that_was_refused_is_refused_alone_again() {
+    let first = [PAY, "base_pay_cents ~ city"];
+    let answer = revised(&[(2, AS_USUAL), (2, IN_LIMA)], &[&first, &first]).unwrap();
+    assert_eq!((table(&answer, 0).rows.len(), answer.questions[1].answer.is_err()), (1, true));
+}
+
+#[test]
 fn the_cells_that_a_regression_left_out_are_known_to_a_later_table() {
     let drivers = [(5, AS_USUAL), (4, IN_LIMA), (1, IN_PUNE)];
     let without_pune = format!("{PAY} WHERE city IN ('oslo', 'lima') AND wait_s < 60000");

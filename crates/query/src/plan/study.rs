@@ -237,6 +237,11 @@ impl Study {
         &self.names
     }
 
+    /// Whether one of them is an earlier file's, and takes the course that it took then.
+    pub fn repeats(&self, question: usize) -> bool {
+        self.repeats[question].is_some()
+    }
+
     /// How many cells each has. A regression has one.
     pub fn cells(&self) -> impl Iterator<Item = usize> {
         self.plans
