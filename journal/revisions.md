@@ -53,6 +53,12 @@ One in other words is audited, and a cell that is the very cell that passed need
 The search of histories on shares asks each study's questions one at a time, as revisions. None of 50 leaks, and one does when each file is audited alone.
 `checks/prying/revisions.py` has four attacks on real nodes. Each reads its secret where a further file is a study of its own, and none under the default rules.
 
+Two readers who had written none of it then read it for leaks: races between rival revisions, an erasure while one is held, reserving between a study and its revision, and steering by the quantile's fraction. One found this, which is older than revisions.
+Errors clustered by driver publish the number of clusters, G. A subquery that counts the drivers whose pay is under some X is audited apart, so G less that could be one. Tables' counts of drivers were withheld beside it, and regressions had been forgotten.
+Such a pair is now refused, in one file or across several. A subquery of all the regression's drivers, by city, is still allowed: it is the median driver. G less its counts is then the drivers of the withheld cities, which is no amount.
+
+**A failure.** A file that repeated a question which had been refused was refused whole, since the engine takes a question that is refused in planning for a mistake. The test that showed it had been committed before it was run.
+
 ## What remains
 
 Line 5 is about sums. A revision can be aimed at what [remains](../docs/design/privacy.md#what-remains) of any study, such as a cell that is known to have nine drivers.

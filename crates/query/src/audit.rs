@@ -12,6 +12,7 @@
 
 mod aiming;
 mod amounts;
+mod clusters;
 mod figure;
 mod forms;
 mod grid;

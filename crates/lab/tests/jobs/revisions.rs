@@ -1,7 +1,9 @@
 //! Revisions on shares. Three drivers are enough here.
 
 use ledgerline_lab::rehearsal::Rehearsal;
-use ledgerline_query::{Answer, Outputs, Plan, Question, Refusal, Revision, StudyAnswer};
+use ledgerline_query::{
+    Answer, NamedQuestion, Outputs, Plan, Question, Refusal, Revision, StandardErrors, StudyAnswer,
+};
 
 use crate::audited_tables::{AS_USUAL, Change, ON_LYFT};
 use crate::oracle;
@@ -144,6 +146,39 @@ fn what_could_be_aimed_or_would_weaken_an_earlier_audit_is_refused() {
         study.ask(&pool, &[first]).unwrap();
         let refusal = study.ask(&pool, &[further]).expect_err(further).to_string();
         assert!(refusal.contains(why), "{further}: {refusal}");
+    }
+}
+
+#[test]
+fn no_count_of_clusters_differs_by_one_from_a_subquerys_count_of_drivers() {
+    let pool = reviewed(&paired(&[(6, AS_USUAL), (1, |it| (it.base_pay_cents, it.platform) = (9000, "lyft".into()))]));
+    let fit = Question::Regression {
+        formula: "tip_cents ~ duration_s".into(),
+        filter: None,
+        errors: StandardErrors::Cluster,
+    };
+    let fit = NamedQuestion { name: "fit".into(), question: fit };
+    let drivers = |rest| format!("(SELECT city, sum(base_pay_cents) AS pay, sum(duration_s) AS s FROM trips {rest})");
+    let all = drivers("GROUP BY driver_id, city");
+    for (sql, is_refused) in [
+        (format!("SELECT city, median(3600 * pay // s), count(*) FROM {all} GROUP BY city"), false),
+        (format!("SELECT count(*) FROM {all} WHERE pay < 5000"), true),
+        (format!("SELECT count(*) FILTER (WHERE pay < 5000) FROM {all}"), true),
+        (format!("SELECT median(CASE WHEN pay < 5000 THEN s END) FROM {all}"), true),
+        (format!("SELECT pay < 5000, count(*) FROM {all} GROUP BY 1"), true),
+        (
+            format!("SELECT count(*) FROM {}", drivers("GROUP BY driver_id, city HAVING sum(base_pay_cents) < 5000")),
+            true,
+        ),
+        (format!("SELECT count(*) FROM {}", drivers("WHERE platform = 'uber' GROUP BY driver_id, city")), true),
+    ] {
+        let mut first = Revised::default();
+        first.ask(&pool, &[&sql]).unwrap();
+        let in_one_file = Question::Study([study(&[&sql]).named_questions(), std::slice::from_ref(&fit)].concat());
+        for question in [in_one_file, Question::Revised(vec![fit.clone()], first.0.unwrap().into())] {
+            let refusal = pool.job(&question).err().map(|why| why.to_string());
+            assert_eq!(refusal.map(|why| why.contains("count the drivers")), is_refused.then_some(true), "{sql}");
+        }
     }
 }
 

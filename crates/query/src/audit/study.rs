@@ -21,7 +21,7 @@ use super::figure::{Figure, Values, spelt_out};
 use super::keys::{Source, Subject, conditions, grouped};
 use super::span::Cell;
 use super::table::Kinds;
-use super::{Grid, aiming, forms};
+use super::{Grid, aiming, clusters, forms};
 use crate::filter::conjuncts;
 use crate::linear::Linear;
 use crate::{Analysis, Attribute, Expr, Filter, Refusal, Schema, Table};
@@ -102,6 +102,7 @@ impl StudyAudit {
     ) -> Result<Self, Refusal> {
         let asked = Vec::from_iter(analyses.iter().map(|it| Analysis::clone(it)));
         forms::check_together(&asked)?;
+        clusters::check(&asked)?;
         let selections = Vec::from_iter(asked.iter().map(selection));
         let (scope, shared) = scope(&Vec::from_iter(selections.iter().flatten()));
         let values = [false, true].map(|ranked| Values { all: values(&asked, ranked), totals: &[] });
