@@ -7,7 +7,8 @@ A study gets one go, and four things wasted it or hid why.
 One took two signatures, showed nothing, and exited with 0. The log tells how many uploads are new, and on which days they were saved. So the client refuses a study if none is, or none within its bounds on `saved_at`, and `approve` refuses to sign for one.
 The second catches the page, and a study whose pool another job has used up while it waited. No rule of the log changes.
 
-Under ten new uploads are as hopeless as none. But more may come before the last signature, and several attacks in `checks/prying` are studies after one or two uploads, which must reach the audit to test it. There `--explain` only says that all is thin.
+Under ten new uploads are as hopeless as none. At first those were let through, since more may come before the last signature. But then the analyst may as well ask later, so they are refused too.
+The bound is never too low: all uploads that are not used up, or all logbooks of the study's days. The log does not know how many are one driver's, or in a sample's ranges, so some hopeless studies still pass, and `--explain` says only that all is thin.
 
 ## What dooms a question
 

@@ -138,7 +138,7 @@ test("a study's figures have their own N, what is withheld says so, and its file
 });
 
 test("a study with no answer at all is listed as refused, and has no exhibit", async () => {
-  await load(stage.network, crowd("akron", 1, 900));
+  await load(stage.network, crowd("akron", 10, 900));
   const job = await study(NOBODY);
   assert.equal((await command(stage.network, "result", job)).code, 3);
   assert.equal((await stage.network.run("jobs"))[0].state, "refused");

@@ -63,6 +63,9 @@ pub struct Sampled {
     /// About how much can count.
     #[serde(skip)]
     pub(super) own: Extent,
+    /// No more uploads than this can.
+    #[serde(skip)]
+    pub(super) most_uploads: u64,
 }
 
 impl Sampled {
@@ -83,6 +86,7 @@ impl Sampled {
             sample,
             days,
             own: share(own, 1),
+            most_uploads: own.logbooks,
         })
     }
 }

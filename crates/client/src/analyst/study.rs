@@ -66,6 +66,11 @@ pub enum Futile {
         "it could count no upload: the approved job at version {0} has used them all up. Ask once more drivers have uploaded"
     )]
     UsedUp(u64),
+    /// It could count no more uploads than the first number, and a figure needs the second of drivers.
+    #[error(
+        "it could count at most {0} uploads, and each figure needs those of {1} drivers. Ask once more drivers have uploaded"
+    )]
+    TooFew(u64, u32),
     /// Its bounds on `saved_at` leave out all the new ones.
     #[error("it could count no upload: none that is not used up was saved {0}. Widen its days")]
     OutOfBounds(Days),
@@ -81,15 +86,21 @@ pub enum Futile {
 }
 
 impl Futile {
-    /// Fails for a study that needs approval, and whose drivers are none of them new.
+    /// Fails for a study that needs approval, and that surely has too few new drivers.
     pub fn check(network: &Network, current: &Snapshot, plan: &Plan) -> Result<(), Self> {
         let (state, is_study) = (&current.state, matches!(plan.analysis(), Analysis::Study(_)));
         if let Some(revision) = plan.revision() {
             return Ok(state.check_revision(revision).map(drop)?);
         }
         plan.frame().map_or(Ok(()), |frame| state.check_sample(network, current.tip.moment, frame))?;
+        let needed = network.parameters().min_drivers;
+        let enough = |most: u64| (most >= u64::from(needed)).then_some(()).ok_or(Self::TooFew(most, needed));
+        // An upload has a logbook or more.
+        let on_its_days = state.unspent(plan.days()).0.logbooks;
         let Some(UsesUp { uploads, since }) = UsesUp::of(network, state, plan).filter(|_| is_study) else {
-            return Ok(());
+            let sampled =
+                plan.frame().filter(|it| it.schedule().is_none()).and_then(|it| Sampled::of(network, current, it));
+            return sampled.map_or(Ok(()), |it| enough(it.most_uploads.min(on_its_days)));
         };
         if let Some(schedule) = plan.frame().and_then(|frame| frame.schedule()) {
             let is_due = |period| Schedule::with_grace(period).end <= today(current);
@@ -101,7 +112,8 @@ impl Futile {
         match (uploads, since) {
             (0, 0) => Err(Self::Empty),
             (0, _) => Err(Self::UsedUp(since)),
-            _ => (begin_in_time && go_on_till_then).then_some(()).ok_or(Self::OutOfBounds(days)),
+            _ if !(begin_in_time && go_on_till_then) => Err(Self::OutOfBounds(days)),
+            _ => enough(if days == Days::ALL { uploads } else { uploads.min(on_its_days) }),
         }
     }
 }
