@@ -14,6 +14,19 @@ The published sums already determine it, so it is worked out where the answer is
 
 It agrees with statsmodels to four digits for all three kinds of error, with a factor absorbed and not: `python/tests/test_client.py`.
 
+## Errors clustered by city
+
+A policy is set for a city, so a referee asks for that. Drivers' clusters are secret and many, so their scores are multiplied on shares. Cities are public and few.
+
+| Way | Why, or why not |
+| --- | --- |
+| Open every first-pass sum for each city, and work the scores out exactly | It needs cells of three keys for two factors, and publishes k²/2 sums a city: each city's own regression |
+| Keep the cities' scores secret, and multiply them at the home | It would let thin cities stay. But with a few cities the sums of products give the scores anyway, and a thin one's is a few trips' residuals |
+| **Sum each score by city in the second pass, and open those** | It is the pass that absorbed factors take already, in two words, with no sums by driver. It opens 2k sums a city |
+
+The city is made a factor with no column. So the audit, the test of thin cells, `--thin drop` and the count of clusters all follow with no new rule. The price is that a thin city must be left out, and that each city's count and sums are published.
+The errors are within 10⁻⁵ of exact fractions, with logarithms and with `| city`, and equal statsmodels' on a real network. The kind is a new byte in a request, so earlier rules take it for rubbish.
+
 ## Frames
 
 Dates are timestamps in `to_pandas()`, and stay text in `rows`, on which programs rely. A withheld cell is known by its keys in the order of `GROUP BY`, which need not be any columns that were selected. So Python does not match them up:

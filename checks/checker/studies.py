@@ -86,6 +86,7 @@ def check_fit(question: Line, line: Line, database: duckdb.DuckDBPyConnection) -
         "classical": {},
         "hc1": {"cov_type": "HC1"},
         "cluster": {"cov_type": "cluster", "cov_kwds": {"groups": trips.driver_id.factorize()[0]}},
+        "city": {"cov_type": "cluster", "cov_kwds": {"groups": trips.city.factorize()[0]}},
     }
     fit = ols(question["formula"].replace("factor(", "C("), trips).fit(**errors[question.get("se", "classical")])
     names = {re.sub(r"C(\(.*\))\[T\.(.*)]", r"factor\1\2", name).replace(" ", ""): name for name in fit.params.index}

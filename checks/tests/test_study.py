@@ -66,15 +66,35 @@ def test_it_uses_up_the_uploads_for_a_second_study_as_explain_says_and_not_for_s
     assert network.lines("query", MAIN_JOB)[-1]["rows"] == edition["rows"]
 
 
-def test_each_question_of_a_cancelled_study_is_refused(studied):
+def test_errors_clustered_by_city_are_statsmodels(binary, tmp_path):
+    path, study = tmp_path / "trips.csv", tmp_path / "study.toml"
+    formula = "base_pay_cents ~ distance_m + duration_s"
+    study.write_text(f'[[question]]\nname = "Pay"\nformula = "{formula}"\nse = "city"\n')
+    with Network.up(binary, tmp_path, Settings(nodes=4, has_default_charter=True, **DEFAULT_RULES)) as network:
+        network.lines("synth", "--rows=20000", "--seed=1", "--out", path)
+        receipts = network.lines("load", path)
+        (fit,) = lines = studies.run(network, study)
+    studies.check(study, lines, studies.trips_of(path, receipts, fit["version"]))
+    assert fit["se_type"] == "city" and fit["n"] > 5000
+
+
+def test_a_study_is_sent_only_with_ten_uploads_and_each_question_of_a_cancelled_one_is_refused(studied):
     network, _, _, lines = studied
-    network.lines("synth", "--rows=1", "--seed=2", "--out", network.folder / "one.csv")
-    network.lines("load", network.folder / "one.csv")
+    path = network.folder / "newcomers.csv"
+    network.lines("synth", "--rows=1", "--seed=2", "--out", path)
+    header, row = path.read_text().splitlines()
+    for names, is_refused in [(range(9), True), (range(9, 10), False)]:
+        path.write_text("\n".join([header, *(f"newcomer-{name}-{row}" for name in names)]))
+        network.lines("load", path)
+        (explained,) = network.lines("study", studies.PAY_STUDY, "--explain")
+        assert ("at most 9 uploads" in (explained["futile"] or "")) == is_refused
+        if is_refused:
+            assert (network.run("study", studies.PAY_STUDY).returncode, network.lines("review")) == (3, [])
     command = network.command(["study", studies.PAY_STUDY], None, studies.PATIENCE)
     with subprocess.Popen(command, stdout=subprocess.PIPE) as client:
         job = json.loads(client.stdout.readline())["job"]
         (brief,) = network.lines("review", job)
         network.lines("cancel", job)
         ended = [json.loads(line) for line in client.stdout]
-    assert "uses up the 1 uploads" in brief["description"][-1] and client.returncode == 3
+    assert "uses up the 10 uploads" in brief["description"][-1] and client.returncode == 3
     assert [(it["event"], it["name"]) for it in ended] == [("refused", it["name"]) for it in lines]

@@ -76,7 +76,7 @@ class Connection:
         formula: str,
         *,
         where: str | None = None,
-        se: Literal["classical", "hc1", "cluster"] = "classical",
+        se: Literal["classical", "hc1", "cluster", "city"] = "classical",
         version: Version = None,
         without_lost: bool = False,
         timeout: float = ANSWER_PATIENCE,
@@ -119,7 +119,7 @@ class Connection:
         formula: str,
         *,
         where: str | None = None,
-        se: Literal["classical", "hc1", "cluster"] = "classical",
+        se: Literal["classical", "hc1", "cluster", "city"] = "classical",
         version: Version = None,
         without_lost: bool = False,
     ) -> Job:

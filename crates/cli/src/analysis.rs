@@ -67,7 +67,10 @@ pub struct Regress {
 enum Errors {
     Classical,
     Hc1,
+    /// Clustered by driver
     Cluster,
+    /// Clustered by city
+    City,
 }
 
 #[derive(Clone, Copy, ValueEnum)]
@@ -166,6 +169,7 @@ impl Regress {
             Errors::Classical => StandardErrors::Classical,
             Errors::Hc1 => StandardErrors::Hc1,
             Errors::Cluster => StandardErrors::Cluster,
+            Errors::City => StandardErrors::City,
         };
         let question = Question::Regression { formula: self.formula, filter: self.filter, errors };
         Asking { thin: self.thin, ..self.asking }.ask(options, &options.home()?, question).await
@@ -606,6 +610,7 @@ pub(crate) fn kind_of(errors: StandardErrors) -> &'static str {
         StandardErrors::Classical => "classical standard errors",
         StandardErrors::Hc1 => "robust standard errors (HC1)",
         StandardErrors::Cluster => "standard errors clustered by driver",
+        StandardErrors::City => "standard errors clustered by city",
     }
 }
 

@@ -189,5 +189,7 @@ features! {
         Samples,
         /// A study can be revised.
         Revisions,
+        /// Standard errors can be clustered by city.
+        CityClusters,
     }
 }

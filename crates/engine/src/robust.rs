@@ -2,11 +2,12 @@
 
 use ledgerline_committee::gadget::Masks;
 use ledgerline_committee::{Context, Halt};
-use ledgerline_query::{Regression, Scores, SecondPass};
-use ledgerline_sharing::Fp;
+use ledgerline_query::{CityScores, Regression, Scores, SecondPass};
+use ledgerline_sharing::{Fp, Shares};
 
 use crate::circuit::{Circuit, Subject};
 use crate::exact::triangle;
+use crate::groups::{ByCell, Groups};
 use crate::pass::Pass;
 use crate::products::Products;
 use crate::regression::prepared;
@@ -18,6 +19,7 @@ use crate::tally::Tallies;
 pub(crate) enum RobustRound {
     Scores(Products),
     Squares(Meat),
+    Cities(ByCell),
 }
 
 impl RobustRound {
@@ -38,6 +40,12 @@ impl RobustRound {
                 pass.distinct = Some((rollup, tallies));
                 round
             }
+            SecondPass::Cities(CityScores { filter, cities, words }) => {
+                let tallies = &mut pass.tallies;
+                let chosen = tallies.circuit.filter(filter);
+                let words = Vec::from_iter(words.iter().map(|word| tallies.circuit.number(word).value));
+                Self::Cities(Groups::new(tallies, cities).sums(tallies, &chosen, &words))
+            }
             SecondPass::Scores(scores) => products(&mut pass.tallies, scores),
         };
         (pass, round)
@@ -47,6 +55,7 @@ impl RobustRound {
         match self {
             Self::Scores(products) => products.shape.masks(),
             Self::Squares(meat) => meat.masks(),
+            Self::Cities(_) => 0,
         }
     }
 
@@ -57,6 +66,10 @@ impl RobustRound {
                 Ok(products.shape.read(&cx.open(&carried).await?).collect())
             }
             Self::Squares(meat) => meat.open(cx, total, masks).await,
+            Self::Cities(places) => {
+                let sums = Shares::concat(places.iter().map(|own| &total[own.clone()]));
+                Ok(cx.open(&sums).await?.iter().map(|sum| sum.value().into()).collect())
+            }
         }
     }
 }

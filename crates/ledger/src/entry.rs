@@ -213,6 +213,7 @@ impl Entry {
             },
             Self::Amendment(_) => Feature::CarriedRecords,
             Self::Proposal(_) | Self::Installation(_) => Feature::Switches,
+            Self::Job(request) if request.statement.question.clusters_by_city() => Feature::CityClusters,
             Self::Job(request) if request.statement.question.revision().is_some() => Feature::Revisions,
             Self::Job(request) if request.statement.question.frame().is_some() => Feature::Samples,
             Self::Job(request) if matches!(request.statement.declaration, crate::Declaration::ReviewOf(..)) => {

@@ -120,10 +120,23 @@ fn read_head(entry: &[u8], rules: Rules) -> Result<Option<Item>, NoItem> {
 fn is_of_a_later_kind(entry: &[u8], rules: Rules) -> bool {
     match rules.0 {
         1..=3 if matches!(entry, [0, 6, 3..=u8::MAX, ..]) => true,
+        1..=3 if matches!(entry, [0, 6, ..]) && has_later_errors(&mut &head(entry)[2..], true).unwrap_or(false) => true,
         1 => matches!(entry, [0, 26..=u8::MAX, ..] | [0, 16, 7..=u8::MAX, ..] | [0, 8, 4..=u8::MAX, ..]),
         2 => matches!(entry, [0, 33..=u8::MAX, ..] | [0, 16 | 27, 10..=u8::MAX, ..] | [0, 8, 4..=u8::MAX, ..]),
         3 => matches!(entry, [0, 34..=u8::MAX, ..] | [0, 16 | 27, 10..=u8::MAX, ..] | [0, 8, 5..=u8::MAX, ..]),
         _ => false,
+    }
+}
+
+/// Whether the question that some bytes begin with names a kind of standard error that came with rules 4, before they run out.
+fn has_later_errors(bytes: &mut &[u8], may_be_a_study: bool) -> io::Result<bool> {
+    match u8::deserialize(bytes)? {
+        0 => String::deserialize(bytes).map(|_| false),
+        1 => <(String, Option<String>, u8)>::deserialize(bytes).map(|(.., errors)| errors > 2),
+        2 if may_be_a_study => (0..u32::deserialize(bytes)?).try_fold(false, |found, _| {
+            Ok(found || String::deserialize(bytes).and_then(|_| has_later_errors(bytes, false))?)
+        }),
+        _ => Err(io::ErrorKind::InvalidData.into()),
     }
 }
 

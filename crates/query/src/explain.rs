@@ -150,6 +150,7 @@ fn of_regression(regression: &Regression) -> Vec<String> {
     lines.extend(match regression.errors {
         StandardErrors::Classical => None,
         StandardErrors::Hc1 => Some("Then publishes the sums, and sums of products, of each residual times each column."),
+        StandardErrors::City => Some("Then publishes each city's sum of each residual times each column."),
         StandardErrors::Cluster => Some(
             "Then sums each residual times each column by driver, in secret, and publishes the number of drivers, and \
              the sums and sums of products of those sums.",

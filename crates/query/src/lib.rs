@@ -72,7 +72,7 @@ pub use layout::{Attribute, Layout, Storage, Tier};
 pub use plan::{Analysis, Course, Guess, Plan, Study};
 pub use question::{NamedQuestion, Question, StandardErrors};
 pub use refusal::{Refusal, Unsupported};
-pub use regression::{Between, Narrow, Regression, Scores, SecondPass, Squares, Thin, in_triangle};
+pub use regression::{Between, CityScores, Narrow, Regression, Scores, SecondPass, Squares, Thin, in_triangle};
 pub use revision::{Instalment, Revision};
 pub use schema::{MAX_CITIES, MAX_PLATFORMS, Schema, SchemaError};
 pub use study::{NamedAnswer, QuestionOutputs, StudyAnswer, StudyFile, StudyOutputs};

@@ -102,6 +102,12 @@ impl Question {
         matches!(self, Self::Study(_) | Self::Framed(..) | Self::Revised(..))
     }
 
+    /// Whether it, or any of its questions, asks for errors that are clustered by city.
+    pub fn clusters_by_city(&self) -> bool {
+        matches!(self, Self::Regression { errors: StandardErrors::City, .. })
+            || self.named_questions().iter().any(|it| it.question.clusters_by_city())
+    }
+
     /// A study's, if it has one. A revision has none of its own.
     pub fn frame(&self) -> Option<Frame> {
         if let Self::Framed(_, frame) = self { Some(*frame) } else { None }
@@ -148,4 +154,6 @@ pub enum StandardErrors {
     Hc1,
     /// Clustered by driver.
     Cluster,
+    /// Clustered by city.
+    City,
 }

@@ -23,7 +23,7 @@ use self::meaning::Losses;
 pub(crate) use self::moments::Shifted;
 use self::moments::{Moments, Variable};
 pub(crate) use self::robust::MAX_SCORES;
-pub use self::robust::{Scores, SecondPass, in_triangle};
+pub use self::robust::{CityScores, Scores, SecondPass, in_triangle};
 use self::rounding::{Approximate, Rounding, float};
 pub use self::thin::Thin;
 pub(crate) use self::thin::{Wording, listed};
@@ -72,6 +72,8 @@ pub struct Regression {
     pub(crate) has_intercept: bool,
     /// The factor that stands in for the intercept, and whose coefficients are not reported. It is the first.
     pub(crate) absorbed: Option<usize>,
+    /// The factor whose levels are the cities, if errors are clustered by those.
+    pub(crate) clusters: Option<usize>,
     pub(crate) blocks: Vec<Block>,
 }
 

@@ -1,13 +1,13 @@
 //! Robust errors by limbs. A slower pass follows if they are uncertain, and would hide a fault, so these count the rounds.
 
 use ledgerline_lab::rehearsal::{Outcome, Rehearsal};
-use ledgerline_query::StandardErrors::{self, Cluster, Hc1};
-use ledgerline_query::{Answer, Fit, MAX_DRIVER_ROWS, Outputs, Plan, Question, Trip};
+use ledgerline_query::StandardErrors::{self, City, Cluster, Hc1};
+use ledgerline_query::{Answer, Fit, MAX_DRIVER_ROWS, Outputs, Plan, Question, Refusal, Trip};
 use serde_json::{Value, json};
 
 use crate::oracle::{self, Dice};
 use crate::pool;
-use crate::rounding::{Column, POOLED, check_errors, robust, usual_trips};
+use crate::rounding::{Column, Level, POOLED, check_errors, robust, usual_trips};
 
 const PAY: Column = |trip| trip.base_pay_cents.into();
 const METRES: Column = |trip| trip.distance_m.into();
@@ -55,6 +55,40 @@ fn columns_that_are_negative_wide_or_logarithms_take_one_more_pass_whatever_is_l
                 check_errors(&fit, &robust(&trips, &columns, (POOLED, errors), copies as f64));
             }
         }
+    }
+}
+
+#[test]
+fn errors_are_clustered_by_city_beside_any_terms_and_whatever_is_left_out() {
+    let trips = usual_trips();
+    let mut pool = pool(&oracle::schema(), &trips, 1);
+    let strays = Dice::new(44).trips(1, 40).into_iter().map(|(_, trip)| Trip { bonus_cents: 131_071, ..trip });
+    pool.contribute("3", &Vec::from_iter(strays)).unwrap();
+    pool.pad("nobody", 512 - pool.rows());
+    let formulas: [(_, &[Column]); 3] = [
+        ("base_pay_cents ~ distance_m + I(platform = 'uber')", &[METRES, UBER, PAY]),
+        ("hourly_pay ~ I(-distance_m * distance_m)", &[|it| -METRES(it).powi(2), |it| it.hourly_pay() as f64]),
+        ("log(base_pay_cents) ~ log(distance_m)", &[|it| METRES(it).ln(), |it| PAY(it).ln()]),
+    ];
+    let by_city: Level = |row| row.1.city.clone();
+    for (formula, columns) in formulas {
+        for (absorbed, level) in [("", POOLED), (" | city", by_city)] {
+            let expected = robust(&trips, columns, (level, City), 1.0);
+            check_errors(&fit(&pool, &format!("{formula}{absorbed} WHERE bonus_cents = 0"), City, 2), &expected);
+        }
+    }
+    assert_eq!(fit(&pool, "tip_cents ~ distance_m WHERE city = 'oslo'", City, 2).se[1].1, None, "one is no clusters");
+}
+
+#[test]
+fn no_citys_scores_are_opened_unless_it_has_drivers_enough() {
+    let mut trips = usual_trips();
+    trips.push((99, Trip { city: "nowhere".into(), ..trips[0].1.clone() }));
+    let mut pool = pool(&oracle::schema(), &trips, 2);
+    for reviewers in [0, 2] {
+        pool.reviewers = reviewers;
+        let answer = |errors| pool.run(&pool.job(&question("base_pay_cents ~ duration_s", errors)).unwrap()).answer;
+        assert!(answer(Hc1).is_ok() && matches!(answer(City), Err(Refusal::TooFewDrivers(_))), "{:?}", answer(City));
     }
 }
 

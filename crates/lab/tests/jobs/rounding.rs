@@ -11,7 +11,7 @@ use crate::oracle::{self, CITIES, Dice, Trips};
 use crate::pool;
 
 pub type Column = fn(&Trip) -> f64;
-type Level = fn(&(u64, Trip)) -> String;
+pub type Level = fn(&(u64, Trip)) -> String;
 
 /// Amounts of the usual size, far below what could be stored. One city has a lone driver.
 pub fn usual_trips() -> Trips {
@@ -95,8 +95,12 @@ pub fn robust(trips: &Trips, columns: &[Column], (level, errors): (Level, Standa
     let levels = levels.len() as f64 * if levels.contains("0") { copies } else { 1.0 };
     let error = |weights: Vec<RBig>| {
         let mut scores = BTreeMap::<_, RBig>::new();
-        for (at, (driver, _)) in trips.iter().enumerate() {
-            let cluster = if errors == StandardErrors::Cluster { *driver } else { at as u64 };
+        for (at, (driver, trip)) in trips.iter().enumerate() {
+            let cluster = match errors {
+                StandardErrors::Cluster => driver.to_string(),
+                StandardErrors::City => trip.city.clone(),
+                _ => at.to_string(),
+            };
             *scores.entry(cluster).or_default() += &weights[at] * &residuals[at];
         }
         let (clusters, freedom) = (copies * scores.len() as f64, all - levels - terms.len() as f64);

@@ -6,7 +6,7 @@ use dashu_ratio::RBig;
 
 use super::Rows;
 use crate::formula::{self, Formula, Term};
-use crate::key::MAX_CELLS;
+use crate::key::{MAX_CELLS, column};
 use crate::ratio::Ratio;
 use crate::regression::{Block, MAX_SCORES, MAX_WITHIN, Part, Shifted, Wording, rest};
 use crate::time::parse_moment;
@@ -101,6 +101,10 @@ pub(crate) fn regression(schema: &Schema, formula: &Formula) -> Result<(Regressi
             places.extend(written.places.clone());
         }
     }
+    // Each city's scores are published, so the city is a factor, if perhaps one with no column.
+    let city = column(schema, "city").filter(|_| errors == StandardErrors::City);
+    let clusters = city.map(|city| Key::new("city".into(), &city)).transpose()?.map(|key| model.factor(key));
+    clusters.into_iter().for_each(|factor| _ = factors.entry(factor).or_insert(("city".into(), Vec::new())));
     let rests = model.rests()?;
     let regression = Regression {
         filter,
@@ -116,6 +120,7 @@ pub(crate) fn regression(schema: &Schema, formula: &Formula) -> Result<(Regressi
         audit: None,
         small_cities: Default::default(),
         absorbed: absorbed_factor,
+        clusters,
         blocks,
     };
     check_size(&regression)?;
@@ -126,8 +131,8 @@ pub(crate) fn regression(schema: &Schema, formula: &Formula) -> Result<(Regressi
 fn check_size(regression: &Regression) -> Result<(), Refusal> {
     if regression.absorbs_drivers {
         Refusal::at_most(MAX_WITHIN, regression.demeaned().len(), "numeric columns and levels beside driver effects")?;
-        if regression.errors == StandardErrors::Hc1 {
-            return Err(Refusal::expression("--se hc1 with driver effects", "use --se cluster"));
+        if matches!(regression.errors, StandardErrors::Hc1 | StandardErrors::City) {
+            return Err(Refusal::expression("--se hc1 or city with driver effects", "use --se cluster"));
         }
     }
     if regression.errors != StandardErrors::Classical {

@@ -89,7 +89,8 @@ impl Course {
                 let by_cell: usize = it.groupings.iter().map(|own| own.cells() * (1 + it.summed_by(own))).sum();
                 let has_later = it.errors != StandardErrors::Classical || it.between().is_some();
                 let tests = it.audit.as_ref().map_or(0, |audit| audit.grid.atoms().len());
-                tests + A_VALUE * (by_cell + it.numbers.len().pow(2) + LATER_SUMS * usize::from(has_later))
+                let by_city = it.clusters.map_or(0, |factor| it.factor(factor).levels.len() * 2 * it.most_columns());
+                tests + A_VALUE * (by_cell + it.numbers.len().pow(2) + by_city.max(LATER_SUMS * usize::from(has_later)))
             }
             Analysis::Study(_) => unreachable!("studies do not nest"),
         };

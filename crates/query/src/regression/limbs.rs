@@ -87,6 +87,7 @@ impl Regression {
         columns.pop();
         match self.errors {
             StandardErrors::Cluster => limbs.clustered(&columns, &weights, length(squares)),
+            StandardErrors::City => None,
             _ => Some(limbs.squared(&columns, &weights, length(squares))),
         }
     }

@@ -1,11 +1,12 @@
-//! Standard errors that are robust to unequal variances, or clustered by driver. `journal/robust-errors.md` says why they
+//! Standard errors that are robust to unequal variances, or clustered by driver or by city. `journal/robust-errors.md` says why they
 //! take a second pass in fixed point, and `journal/bugs/W4-W5-K14-rounded-fits.md` derives the bound on its rounding.
 //!
-//! A *score* is a residual times a column, summed over a *cluster*: one trip, or one driver. As a rule the pass goes by
+//! A *score* is a residual times a column, summed over a *cluster*: one trip, one driver or one city. As a rule the pass goes by
 //! [limbs](super::limbs). If something is absorbed, or that has left an error uncertain, both factors are in two [words](Words),
 //! and so is the score, which lacks only the product of the two low ones.
 
 use dashu_ratio::RBig;
+use ledgerline_sharing::Fp;
 
 use super::moments::{Moments, Variable};
 use super::rounding::{Approximate, float};
@@ -26,6 +27,18 @@ const WIDEST: i32 = ROOM - 1;
 pub enum SecondPass {
     Scores(Scores),
     Squares(Squares),
+    Cities(CityScores),
+}
+
+/// A second pass that opens each city's sum of each word, as an element of the field. The clusters are few and public, so the
+/// scores are multiplied in the clear.
+pub struct CityScores {
+    /// Which trips count.
+    pub filter: Filter,
+    /// The cities.
+    pub cities: Grouping,
+    /// The high word and the low one of each score. Their sums are within 2^60 of zero.
+    pub words: Vec<Expr>,
 }
 
 /// A second pass that opens the sum of `numbers[i] * numbers[j]`, modulo 2^128, for each `i` and each `j` from `i` on.
@@ -46,6 +59,8 @@ pub(super) struct Sandwich {
     gram: Vec<Vec<RBig>>,
     by_limbs: Option<Summing>,
     by_words: Summing,
+    /// How many cities have trips, if those are the clusters.
+    cities: Option<usize>,
 }
 
 /// A second pass, and how to read its results.
@@ -133,7 +148,11 @@ impl Regression {
 
     /// The most trips that one cluster can have, of so many.
     fn widest_cluster(&self, trips: u64) -> u64 {
-        if self.errors == StandardErrors::Cluster { trips.min(MAX_DRIVER_ROWS) } else { 1 }
+        match self.errors {
+            StandardErrors::Classical | StandardErrors::Hc1 => 1,
+            StandardErrors::Cluster => trips.min(MAX_DRIVER_ROWS),
+            StandardErrors::City => trips,
+        }
     }
 
     /// As many places as leave a low word no longer than a high one, over any cluster.
@@ -147,7 +166,10 @@ impl Regression {
         let scores = products(words.each_ref(), &columns);
         let with_one =
             |all: Vec<Expr>| [Expr::ONE].into_iter().chain(all.into_iter().map(|it| lifted(it, ROOM))).collect();
-        if self.errors != StandardErrors::Cluster {
+        if let Some(factor) = self.clusters {
+            let (filter, cities) = (self.filter.clone(), self.groupings[1 + factor].clone());
+            return SecondPass::Cities(CityScores { filter, cities, words: scores });
+        } else if self.errors != StandardErrors::Cluster {
             let (filter, numbers) = (self.filter.clone(), with_one(scores));
             return SecondPass::Scores(Scores { subquery: None, is_crossed: false, filter, numbers });
         }
@@ -225,7 +247,9 @@ impl Regression {
             residuals_error: residual.error.over(widest),
             scores_errors: columns.iter().map(error).collect(),
         };
-        Some(Sandwich { gram, by_limbs, by_words })
+        let has_trips = |factor, level| !moments.get(Variable::Level(factor, level), Variable::One).is_zero();
+        let cities = |factor| (0..self.factor(factor).levels.len()).filter(|&level| has_trips(factor, level)).count();
+        Some(Sandwich { gram, by_limbs, by_words, cities: self.clusters.map(cities) })
     }
 }
 
@@ -264,12 +288,13 @@ impl Sandwich {
     pub fn errors(&self, solved: &Solved, sums: &[u128]) -> Option<Vec<Option<Approximate>>> {
         let (summing, sums) = self.last(sums);
         let (meat, trips) = (summing.meat(sums)?, solved.moments.trips());
-        let correction = match &summing.pass {
-            SecondPass::Scores(Scores { subquery: Some(_), .. }) => {
-                let drivers = RBig::from(sums[0]);
-                (drivers > RBig::ONE).then(|| (trips - RBig::ONE) * &drivers / (&drivers - RBig::ONE))
-            }
-            _ => Some(trips),
+        let clusters = match &summing.pass {
+            SecondPass::Scores(Scores { subquery: Some(_), .. }) => Some(RBig::from(sums[0])),
+            _ => self.cities.map(RBig::from),
+        };
+        let correction = match clusters {
+            Some(count) => (count > RBig::ONE).then(|| (trips - RBig::ONE) * &count / (&count - RBig::ONE)),
+            None => Some(trips),
         };
         let error = |(own, bread): (usize, Vec<RBig>)| {
             let factor = float(&(correction.as_ref()? / solved.freedom())).sqrt();
@@ -293,6 +318,11 @@ impl Sandwich {
     }
 }
 
+/// An element of the field, as the integer nearest to zero.
+fn signed(element: u128) -> i128 {
+    element as i128 - if element >> ROOM == 0 { 0 } else { i128::from(Fp::MODULUS) }
+}
+
 fn dot(a: &[RBig], b: &[RBig]) -> RBig {
     a.iter().zip(b).fold(RBig::ZERO, |sum, (a, b)| sum + times(a, b))
 }
@@ -303,6 +333,7 @@ impl Summing {
         match &self.pass {
             SecondPass::Scores(Scores { numbers, .. }) => numbers.len() * (numbers.len() + 1) / 2,
             SecondPass::Squares(Squares { columns, .. }) => columns.len() * (columns.len() + 1),
+            SecondPass::Cities(CityScores { cities, words, .. }) => cities.cells() * words.len(),
         }
     }
 
@@ -312,6 +343,10 @@ impl Summing {
         let count = self.scales.len();
         let sum = |a, b| sums[in_triangle(1 + count * (1 + usize::from(self.places.is_some())), [a, b])];
         let words = |a: usize, b: usize| {
+            if let SecondPass::Cities(CityScores { words, .. }) = &self.pass {
+                let of_city = |own: &[u128]| RBig::from(signed(own[a - 1])) * RBig::from(signed(own[b - 1]));
+                return sums.chunks(words.len()).map(of_city).fold(RBig::ZERO, |sum, it| sum + it);
+            }
             let lifts = (sum(0, a).wrapping_add(sum(0, b)) << ROOM).wrapping_sub(sum(0, 0) << (2 * ROOM));
             RBig::from(sum(a, b).wrapping_sub(lifts) as i128)
         };

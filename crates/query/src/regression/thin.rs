@@ -147,7 +147,7 @@ impl Wording {
         let Self { formula, filter, factors, errors } = self;
         let mut edits = BTreeMap::new();
         for (factor, labels) in levels {
-            let (key, places) = factors.get(factor)?;
+            let (key, places) = factors.get(factor).filter(|(_, places)| !places.is_empty())?;
             edits.extend(
                 places.iter().map(|place| (place.start, (place.clone(), format!("pool({key}, {})", listed(labels))))),
             );

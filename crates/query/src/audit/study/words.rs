@@ -175,6 +175,9 @@ impl<'a> Glossary<'a> {
         let errors = match regression.errors {
             StandardErrors::Classical => "",
             StandardErrors::Hc1 => " For robust errors it does the same for each of them times the residual.",
+            StandardErrors::City => {
+                " For clustered errors it publishes each city's total of each of them times the residual."
+            }
             StandardErrors::Cluster => {
                 " For clustered errors it does the same for each driver's total of each of them times the residual, \
                  and publishes the number of drivers."
