@@ -40,7 +40,7 @@ test("the last edition's answer comes first, is marked so in files too, and is a
   const exact = JSON.parse(await download(routine, "interim JSON"));
   assert.deepEqual([exact.interim_version, exact.rows.sort()], [old.version, old.rows]);
   const [file] = await Promise.all([routine.waitForEvent("download"), press(routine, "interim CSV")]);
-  assert.equal(file.suggestedFilename(), `interim-answer-version-${old.version}.csv`);
+  assert.match(file.suggestedFilename(), new RegExp(`^interim-answer-version-${old.version}-job-\\w{12}\\.csv$`));
   assert.match(
     readFileSync(await file.path(), "utf8"),
     new RegExp(`^city,.*,interim_version\n(.*,${old.version}\n)+$`),

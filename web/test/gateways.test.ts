@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { type TestContext, test } from "node:test";
 import type { Charter } from "../src/pool/charter.ts";
 import { Pool } from "../src/pool/pool.ts";
+import { Trouble } from "../src/pool/trouble.ts";
 
 const PARCEL = new Uint8Array(10_000);
 const MOST_SECONDS = 600;
@@ -48,4 +49,25 @@ test("parcels get through a link so poor that probes wait behind them", async (c
 
 test("a parcel is not taken from the only gateway", async (context) => {
   assert.equal(await seconds(context, { only: 80 }, PARCEL), 80);
+});
+
+test("the connection is blamed only if the gateway gives no bulletin", async ({ mock }) => {
+  for (const [isUp, kind] of [
+    [true, "waiting"],
+    [false, "unreachable"],
+  ] as const) {
+    const pool = new Pool({ gateways: ["only"] } as Charter, () => {});
+    mock.method(pool.gateways, "call", async (path: string) => {
+      if (!isUp || path !== "bulletin") throw new Trouble("unreachable");
+    });
+    const [stopping, told] = [new AbortController(), [] as unknown[]];
+    const heldUp = (trouble?: Trouble) => told.push(trouble?.kind) === 2 && stopping.abort();
+    const asking = () =>
+      pool
+        .lastBulletin(0)
+        .catch(() => {})
+        .then(() => pool.gateways.call("jobs", undefined, () => {}));
+    await assert.rejects(pool.persist({ signal: stopping.signal, heldUp }, asking));
+    assert.deepEqual(told, [kind, kind]);
+  }
 });

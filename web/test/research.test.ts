@@ -145,3 +145,24 @@ test("a mistake is told within sight of the button, on a laptop's screen", async
   const { y, height } = (await page.getByRole("alert").getByText("salary").boundingBox())!;
   assert.ok(y >= 0 && y + height < 769, `${y} to ${y + height}`);
 });
+
+test("an error goes once the question is edited, a second file has units and withheld rows, and the list says how a job ended", async () => {
+  const page = await researcher(stage);
+  await page.getByLabel("Your question").fill("SELECT wages FROM trips");
+  await press(page, "Run it");
+  await page.getByText("there is no column wages").waitFor();
+  const sql = "SELECT city, median(base_pay_cents) AS pay FROM trips GROUP BY city";
+  await page.getByLabel("Your question").fill(sql);
+  await page.getByText("there is no column wages").waitFor({ state: "detached" });
+
+  const [, ...shown] = cells(await answer(page, sql));
+  const { withheld } = (await stage.network.run("query", sql)).at(-1);
+  assert.ok(shown.length > 0 && withheld.length > 0);
+  assert.deepEqual(cells(await download(page, "with units")), [
+    ["city", "pay", "unit(pay)", "withheld_cell"],
+    ...shown.map((row) => [...row, "cents", ""]),
+    ...withheld.map(([city]: string[]) => ["", "withheld", "cents", city]),
+  ]);
+  await press(page, "Earlier questions");
+  await page.getByText("It ran.").first().waitFor();
+});

@@ -14,7 +14,9 @@ use ledgerline_client::{
 use ledgerline_committee::PublicKey;
 use ledgerline_gateway::Lanes;
 use ledgerline_intake::Intake;
-use ledgerline_ledger::{Event, JobId, JobRequest, Position, Record, Snapshot, Stage, Statement, Volumes};
+use ledgerline_ledger::{
+    Abort, Event, JobId, JobRequest, Outcome, Position, Record, Snapshot, Stage, Statement, Volumes,
+};
 use ledgerline_messages::testimony::{Account, Matter, Selection, Testify, Testimony};
 use ledgerline_messages::wire;
 use ledgerline_node_core::Node;
@@ -164,9 +166,21 @@ async fn jobs(node: &Arc<Node>, selection: &Selection) -> Option<Value> {
         };
         let mut one = listed(job, analyst, request.made_ms, &request);
         (one["stage"], one["record"]) = (stage.into(), record.into());
+        if let Some(finished) = jobs.finished(&job) {
+            one["end"] = how_it_ended(&anywhere(node, finished.record).await?.event).into();
+        }
         found.push(one);
     }
     Some(json!({"jobs": found, "earlier": earlier}))
+}
+
+fn how_it_ended(end: &Event) -> &'static str {
+    match end {
+        Event::Answered(Outcome { answer: ledgerline_ledger::Answer::Published(_), .. }) => "ran",
+        Event::Aborted { why: Abort::LastRun, .. } => "ran",
+        Event::Cancelled { .. } => "cancelled",
+        _ => "refused",
+    }
 }
 
 /// The oldest jobs that wait for review.

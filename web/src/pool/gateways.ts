@@ -111,7 +111,7 @@ export class Gateways {
     const calling = isParcel ? this.sendParcel(url, path, body) : request(`${url}/v1/${path}`, body);
     const reply = await calling.catch((error) => {
       if (!(error instanceof Refusal)) throw error;
-      throw new Refusal(t("A gateway turned it down, in words that nobody has signed: “{0}”", error.message));
+      throw new Refusal(t("It was turned down: “{0}”. Only a gateway says so.", error.message));
     });
     try {
       return check(reply);

@@ -12,7 +12,7 @@ import { progressOf } from "./series.ts";
 import type { Selection } from "./testimony.ts";
 import { Refusal, Trouble, type Watch, backoff, sleep } from "./trouble.ts";
 
-export const ERRORS = ["classical", "hc1", "cluster"] as const;
+export const ERRORS = ["classical", "hc1", "cluster", "city"] as const;
 
 export type Errors = (typeof ERRORS)[number];
 
@@ -123,6 +123,8 @@ export interface Listed {
   /** A search gives neither of these. */
   stage?: Selection["stage"];
   record?: number;
+  /** How it finished. What it published may still make no answer, which only opening it shows. */
+  end?: "ran" | "refused" | "cancelled";
 }
 
 export interface Cost {

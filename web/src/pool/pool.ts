@@ -114,7 +114,7 @@ export class Pool {
   /** Tries `work` until it gets past all trouble, through one gateway after another. */
   async persist<T>(watch: Watch, work: () => Promise<T>): Promise<T> {
     for (let tries = 0; ; tries++) {
-      const { turn } = this.gateways;
+      const [{ turn }, { askedAt }] = [this.gateways, this];
       try {
         const done = await work();
         // Whoever stopped it may have asked for something else since.
@@ -125,7 +125,9 @@ export class Pool {
         // A refusal is unsigned, so the user's next try goes elsewhere too.
         this.gateways.moveOnFrom(turn);
         if (!(error instanceof Trouble)) throw error;
-        watch.heldUp(error);
+        // A gateway that has just given a bulletin is waiting for the log, and the connection is not to blame.
+        const isConnected = error.kind === "unreachable" && this.askedAt > askedAt;
+        watch.heldUp(isConnected ? new Trouble("waiting") : error);
         this.askedAt = -Infinity;
         await sleep(backoff(tries, 100, 4000), watch.signal);
       }

@@ -20,6 +20,7 @@ const ERRORS: [Errors, string][] = [
   ["classical", "Classical"],
   ["hc1", "Robust (HC1)"],
   ["cluster", "Clustered by driver"],
+  ["city", "Clustered by city"],
 ];
 
 /** A regression is a formula, and perhaps WHERE and a condition. All else is SQL. */
@@ -53,6 +54,7 @@ interface Props {
   /** Why the last one was turned down, which may say where its mistake is. */
   failure?: string;
   version: Version;
+  onEdit(): void;
   onSubmit(question: Question, run: boolean): void;
   /** What goes under its buttons. */
   children: ComponentChildren;
@@ -67,11 +69,12 @@ export function useVersion() {
   return { text, setText, isValid: /^\d{0,15}$/.test(digits), position: digits ? Number(digits) : null };
 }
 
-export function Editor({ charter, mayRun, busy, shown, failure, version, onSubmit, children }: Props) {
+export function Editor({ charter, mayRun, busy, shown, failure, version, onEdit, onSubmit, children }: Props) {
   const [text, setText] = useStashed("ledgerline question", EXAMPLES["Pay by city"]);
   const [errors, setErrors] = useStashed<Errors>("ledgerline errors", "classical");
   const field = useRef<HTMLTextAreaElement>(null);
   useEffect(() => selectMistake(field.current!, failure), [failure]);
+  useEffect(onEdit, [text, errors]);
   const question = questionOf(text, errors);
   // A second press while the first is on its way would put the question in the log twice.
   const submit = (run: boolean) => busy || onSubmit(question, run);

@@ -1,11 +1,11 @@
 // The researcher's page.
 
-import { useState } from "preact/hooks";
+import { useEffect, useState } from "preact/hooks";
 import type { Heading } from "../pool/frame.ts";
 import { type Cost, type Draft, type Logged, alreadyOpen, ask, cancel, explain, needsReview } from "../pool/jobs.ts";
 import type { Pool } from "../pool/pool.ts";
 import { Refusal, type Watch } from "../pool/trouble.ts";
-import type { Bytes } from "../sharing/borsh.ts";
+import { type Bytes, hex } from "../sharing/borsh.ts";
 import { Outcome } from "../ui/outcome.tsx";
 import { Arrival, Figures, Tabs, useTab } from "../ui/parts.tsx";
 import { wording } from "../ui/questions.tsx";
@@ -66,6 +66,8 @@ function Asking({ pool, secret: key }: { pool: Pool; secret?: Bytes }) {
   const [costed, setCosted] = useState<Plan>();
   const [doing, setDoing] = useState("");
   const typed = useVersion();
+  const forgetFailure = () => void (work.failure && work.stop());
+  useEffect(forgetFailure, [key && hex(key), typed.text, withoutLost]);
   const pose = async (watch: Watch, written: Logged, run: boolean, version: number | null, heading?: Heading) => {
     setDoing("Planning it…");
     setCosted(undefined);
@@ -114,11 +116,12 @@ function Asking({ pool, secret: key }: { pool: Pool; secret?: Bytes }) {
         shown={loneIn(latest)}
         failure={isStudy ? undefined : work.failure}
         version={typed}
+        onEdit={forgetFailure}
         onSubmit={submit}
       >
         <Doing work={isStudy ? idle : work}>{doing}</Doing>
       </Editor>
-      <StudyPicker mayRun={!!key && typed.isValid} busy={work.busy} onSubmit={submit}>
+      <StudyPicker mayRun={!!key && typed.isValid} busy={work.busy} onChoose={forgetFailure} onSubmit={submit}>
         <Doing work={isStudy ? work : idle}>{doing}</Doing>
       </StudyPicker>
       <p class="faint">

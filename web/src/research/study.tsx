@@ -10,12 +10,13 @@ import { type StudyFile, readStudy } from "./study-file.ts";
 interface Props {
   mayRun: boolean;
   busy: boolean;
+  onChoose(): void;
   onSubmit(study: Logged, run: boolean, heading: Heading): void;
   /** What goes under its buttons. */
   children: ComponentChildren;
 }
 
-export function StudyPicker({ mayRun, busy, onSubmit, children }: Props) {
+export function StudyPicker({ mayRun, busy, onChoose, onSubmit, children }: Props) {
   const work = useWork();
   const [chosen, setChosen] = useState<{ name: string } & StudyFile>();
   const read = (input: HTMLInputElement) => {
@@ -24,6 +25,7 @@ export function StudyPicker({ mayRun, busy, onSubmit, children }: Props) {
     // Otherwise the same file, once edited, could be chosen again and not be read.
     input.value = "";
     setChosen(undefined);
+    onChoose();
     work.start(async ({ signal }) => {
       const read = await readStudy(file);
       if (!signal.aborted) setChosen({ name: file.name, ...read });

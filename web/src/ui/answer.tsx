@@ -37,6 +37,7 @@ export const kindOf = (errors: Errors) =>
     classical: t("classical standard errors"),
     hc1: t("robust standard errors, HC1"),
     cluster: t("standard errors clustered by driver"),
+    city: t("standard errors clustered by city"),
   })[errors];
 
 type Shown = Rows & { meanings?: Meanings; source?: Source };
@@ -81,6 +82,19 @@ function filed(answer: Rows): Lines {
   return [
     [...columns, ...counted.map((column) => `n(${columns[column]})`)],
     ...rows.map((row, at) => [...row, ...counted.map((column) => n[at][column] ?? "withheld")]),
+  ];
+}
+
+/** The same with each column's unit, and a row for each withheld cell. Its keys need not be columns, so they have one of their own. */
+function inFull(answer: Rows): Lines {
+  const [header, ...rows] = filed(answer);
+  const measured = [...answer.units.keys()].filter((column) => answer.units[column]);
+  const units = measured.map((column) => answer.units[column]);
+  const blank = header.map((_, column) => (answer.key_columns.includes(column) ? null : "withheld"));
+  return [
+    [...header, ...measured.map((column) => `unit(${header[column]})`), "withheld_cell"],
+    ...rows.map((row) => [...row, ...units, null]),
+    ...answer.withheld.map((keys) => [...blank, ...units, keys.map((key) => key ?? "NULL").join(", ")]),
   ];
 }
 
@@ -151,7 +165,13 @@ function Cells(answer: Shown) {
           )}
         </p>
       )}
-      {downloads("answer", () => filed(answer), { ...answer, meanings: undefined, source: undefined }, source)}
+      {downloads(
+        "answer",
+        () => filed(answer),
+        { ...answer, meanings: undefined, source: undefined },
+        source,
+        meanings ? undefined : () => inFull(answer),
+      )}
     </>
   );
 }

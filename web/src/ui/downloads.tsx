@@ -17,7 +17,7 @@ export interface Source extends Caveats {
 export type Lines = [header: string[], ...rows: Cell[][]];
 
 function fileName(kind: string, { job, version, interim, study }: Source): string {
-  if (interim) return `interim-${kind}-version-${version}`;
+  if (interim) return `interim-${kind}-version-${version}-job-${short(job)}`;
   const words = study?.name.toLowerCase().match(/[\p{L}\p{N}]+/gu) ?? [kind];
   return `${words.join("-")}-version-${version}-job-${short(job)}`;
 }
@@ -41,10 +41,9 @@ function fields(source: Source) {
 }
 
 /** The CSV is for spreadsheets. The JSON has the exact fractions and labels, as the command prints them. */
-export function downloads(kind: string, lines: () => Lines, exact: object, source?: Source) {
+export function downloads(kind: string, lines: () => Lines, exact: object, source?: Source, inFull?: () => Lines) {
   const name = source ? fileName(kind, source) : kind;
-  const table = () => {
-    const [header, ...rows] = lines();
+  const table = ([header, ...rows]: Lines) => {
     const marked = source ? marks(source) : {};
     return csv(
       [...header, ...Object.keys(marked)],
@@ -53,9 +52,14 @@ export function downloads(kind: string, lines: () => Lines, exact: object, sourc
   };
   return (
     <div class="row">
-      <Download name={`${name}.csv`} text={table}>
+      <Download name={`${name}.csv`} text={() => table(lines())}>
         {source?.interim ? "Download the interim CSV" : t("Download as CSV")}
       </Download>
+      {inFull && (
+        <Download name={`${name}-in-full.csv`} text={() => table(inFull())}>
+          Download with units and withheld rows
+        </Download>
+      )}
       <Download name={`${name}.json`} text={() => `${JSON.stringify({ ...exact, ...(source && fields(source)) })}\n`}>
         {source?.interim ? "Download the interim JSON" : t("Download exactly, as JSON")}
       </Download>

@@ -20,6 +20,9 @@ const STAGES = {
   admitted: "Under way",
   standing: "Standing",
   finished: "Ended",
+  ran: "It ran",
+  refused: "Refused",
+  cancelled: "Cancelled",
 };
 
 interface Listing {
@@ -82,7 +85,7 @@ export function Asked({ pool, listed, isOpen, forDrivers, onCancel }: Showing) {
         <>
           {exact}
           <p class="faint">
-            {stage && <strong>{STAGES[stage]}.</strong>} Job <code>{job}</code>
+            {stage && <strong>{STAGES[listed.end ?? stage]}.</strong>} Job <code>{job}</code>
           </p>
         </>
       )}

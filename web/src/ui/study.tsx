@@ -5,7 +5,7 @@ import type { NamedQuestion, Study } from "../pool/jobs.ts";
 import { Answer } from "./answer.tsx";
 import type { Source } from "./downloads.tsx";
 import { t } from "./language.ts";
-import { date } from "./words.ts";
+import { date, short } from "./words.ts";
 
 export const StudyAnswers = ({ study, asked, source }: { study: Study; asked: NamedQuestion[]; source: Source }) => (
   <>
@@ -27,8 +27,9 @@ export const StudyAnswers = ({ study, asked, source }: { study: Study; asked: Na
 );
 
 /** Which of those trips a study takes, if not all. */
-export function Framing({ sample, saved, started, every }: Frame) {
+export function Framing({ sample, saved, started, every, again }: Frame) {
   const sentences = [
+    again && t("It revises study {0}, on the very same trips.", short(again)),
     every === "week" && t("It is run for each week."),
     every === "month" && t("It is run for each month."),
     started && t("It takes only the trips that began from {0} to {1}.", ...started.map(date)),
