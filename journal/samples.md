@@ -56,7 +56,8 @@ The test of the state's size now subtracts those bits, and is otherwise as it wa
 **Telling a futile sample.** At first a sample was futile if no position of its days was free. A day's positions go on after its last batch, so those after an earlier sample's admission always looked free.
 A day now counts as held if its first batch is. What a job read before the resolution is taken off by rows, since that can end within a day.
 
-**A lone job waits for ten drivers who are not reserved.** Otherwise a quarter of its ten would not count, and two signatures would buy an empty table. Common editions do not wait for that, so in a very thin pool they can keep it waiting.
+**A lone job waits for ten drivers who are not reserved.** Otherwise a quarter of its ten would not count, and two signatures would buy an empty table. At first common editions did not wait for that, and each made it count afresh: where editions are made at ten drivers, all ten are unreserved once in 18 times.
+It now keeps its turn, which delays the next common edition by about three drivers. After 30 it goes ahead whoever they are, so reserved drivers cannot hold editions up for good.
 
 **The frame is in the question.** It could have gone in the request's declaration, which the log reads already. But listings, briefs, exhibits and pages all carry the question, and each would have needed the frame passed beside it.
 The log reads the frame without planning anything, so a false declaration gains nothing.
@@ -71,7 +72,27 @@ It first found none without "the sums test counts no reserved driver". I had giv
 `checks/prying/samples.py` sets a sample against the day before's, a study, a lone job and a standard total, on real nodes. Each reads one driver's pay exactly where every driver counts, and is withheld or refused under the default rules.
 My first version paid the held-out trips nothing, to spare itself a subtraction, and all was withheld for the wrong reason: a driver counts towards a sum of base pay only if both trips have some.
 
-All of that is by the rules' author. So `charter draft` reserves drivers only if asked, and one constant in `cli/src/charter.rs` changes that. Quantiles, regressions and small cities beside samples are only reasoned about.
+All of that was by the rules' author, and drivers were reserved only if that was asked for.
+
+## A second attack
+
+Somebody who had written none of it then tried to read a trip, where samples meet the other rules. Nothing stood, so `charter draft` now reserves drivers. A trial still does not, since it has too few for a sample.
+
+| Aimed at | The try | What stopped it | How |
+| --- | --- | --- | --- |
+| withdrawals and resends | 40 drivers of a sample withdraw, and 39 send the same trips on a fresh day. The two samples differ by the last | A driver who has withdrawn never counts, on any day | run |
+| revisions | A later sample has one upload more, and is withheld. Its revision might count afresh | It has its study's version, and so the same earlier samples | run |
+| the archive | The same, with all trips retired in between. Retired rows might count by their driver, or a revision read other rows | Each restored upload keeps its position | run |
+| splits | The same, with the partition split in between | Ranges are of another hash, and positions are the whole log's | run |
+| editions | A reprint, or a named edition, from before the resolution counts reserved drivers | It is a standard answer, and a sample's held-out trip covers those | read |
+| lone jobs | One is signed before the resolution, and gets its edition after | What counts goes by its version | read |
+| lone jobs | One whose figures cancel on all drivers but the reserved | No condition can name a range, so a combination that is left weighs a fat atom of the others | read |
+| summaries and running figures | They hold every day and driver, and a sample might be answered from them | A summary is used only by a job that reads all. A figure is used only if all of its driver's earlier uploads are read | read |
+| decrees | One drops a sample's answer, or the resolution itself | All that it keeps is spent, for samples and for the pool | read |
+| standing studies | Two runs overlap by three days of saving | They take different trips, and the later counts only its own uploads | read |
+
+Each that was run reads its secret where every driver counts. They are in `checks/prying/samples.py`. Quantiles and regressions beside samples are still only reasoned about.
+What I could not rule out is the fourth of [what remains](../docs/design/privacy.md#what-remains): later samples read a driver's upload again beside ten fresh drivers each, and enough of them average that noise away. Each takes two signatures. That was not measured.
 
 ## What remains
 

@@ -5,6 +5,7 @@ import argparse
 import sys
 import tempfile
 from collections import Counter
+from dataclasses import replace
 from pathlib import Path
 
 from . import campaign, decrees, differences, mixtures, overlaps, pseudonyms, remains, revisions, samples, signatures
@@ -38,8 +39,13 @@ def each_on_its_own(attacks, rules, on_its_own=campaign.on_its_own):
     return [mount(attack) for attack in attacks]
 
 
+def through_samples(rules):
+    moved = [each_on_its_own([samples.AS_TRIPS_MOVE], replace(rules, **move), samples.on_its_own) for move in samples.MOVES]
+    return sum(moved, each_on_its_own(samples.ATTACKS, rules, samples.on_its_own))
+
+
 def no_rules():
-    of_samples = each_on_its_own(samples.ATTACKS, samples.ALL_COUNT, samples.on_its_own)
+    of_samples = through_samples(samples.ALL_COUNT)
     of_revisions = each_on_its_own(revisions.ATTACKS, samples.ALL_COUNT, revisions.on_its_own)
     return all(of_samples + of_revisions + on_the_target(campaign.NO_RULES) + each_on_its_own(differences.ATTACKS + overlaps.ATTACKS + mixtures.ATTACKS, campaign.NO_RULES))
 
@@ -47,7 +53,7 @@ def no_rules():
 def default_rules():
     attacks = differences.ATTACKS + differences.OF_VERDICTS + overlaps.ATTACKS + mixtures.ATTACKS
     found = on_the_target(campaign.DEFAULT_RULES) + each_on_its_own(attacks, campaign.DEFAULT_RULES)
-    found += each_on_its_own(samples.ATTACKS, campaign.DEFAULT_RULES, samples.on_its_own)
+    found += through_samples(campaign.DEFAULT_RULES)
     found += each_on_its_own(revisions.ATTACKS, campaign.DEFAULT_RULES, revisions.on_its_own)
     return not any(found + each_on_its_own(signatures.ATTACKS, signatures.RULES) + each_on_its_own(decrees.ATTACKS, campaign.DEFAULT_RULES))
 

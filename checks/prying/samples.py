@@ -1,12 +1,14 @@
 """Attacks that set a sample's sum against one of nearly the same trips. Each returns whether it has read some pay."""
 
 from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import replace
 from datetime import date, timedelta
 from pathlib import Path
+from typing import Any
 
 from checker.calendar import Calendar
-from checker.network import Network, Settings
+from checker.network import Network, Settings, eventually
 from checker.trips import Trip, write_csv
 
 from . import campaign
@@ -33,7 +35,9 @@ class Scene:
         self.reserved, self.others = (
             [name for name, own in ranges.items() if (own < RESERVED) == side] for side in [True, False]
         )
-        self.pool.contribute({name: self.trips() for name in self.reserved[:SWITCHERS]})
+        self.switched = {name: self.trips() for name in self.reserved[:SWITCHERS]}
+        self.pool.contribute(self.switched)
+        self.job = ""  # of the last answer
 
     def trips(self) -> list[Trip]:
         """Enough for the sums test. Only the first is held out."""
@@ -48,19 +52,44 @@ class Scene:
         return sum(it.base_pay_cents for it in trips[1:])
 
     def total(self, *question: str) -> int:
-        if not (rows := self.analyst.ask(*question, is_approved=True)["rows"]):
+        answer = self.analyst.ask(*question, is_approved=True)
+        self.job = answer["job"]
+        if not answer["rows"]:
             raise Held("it is withheld")
-        return int(rows[0][0])
+        return int(answer["rows"][0][0])
 
-    def study(self, heading: str = "") -> int:
+    def study(self, heading: str = "", *options: str, sql: str = TOTAL) -> int:
         path = self.analyst.network.folder / "study.toml"
-        path.write_text(f'{heading}\n[[question]]\nname = "Total"\nsql = "{TOTAL}"\n')
-        return self.total("study", str(path))
+        path.write_text(f'{heading}\n[[question]]\nname = "Total"\nsql = "{sql}"\n')
+        return self.total("study", str(path), *options)
 
     def sample(self) -> int:
         """Of all the reserved drivers, from the first day until one that ends now."""
         self.calendar.pass_days(self.analyst.network, 1)
         return self.study(f'sample = "1/4"\nsaved = [{self.first}, {self.calendar.today - timedelta(1)}]')
+
+    def revision(self, job: str) -> int:
+        """The same total in other words, so that it is audited."""
+        return self.study("", f"--again={job}", sql=f"{TOTAL} AND true")
+
+    def move_trips(self) -> None:
+        """Waits until all trips are archived, or split between partitions, if the network is to do either."""
+        network = self.analyst.network
+        saved = sum(it["padded_rows"] for it in network.status()["partitions"])
+        # The last few rows are archived only once others follow them.
+        self.pool.contribute({name: [self.pool.trip(OTHER_CITY)] for name in self.others})
+
+        def has_moved() -> bool:
+            partitions = network.status()["partitions"]
+            if network.settings.indexed_rows is not None:
+                return bool(sum(it["archived_rows"] for it in partitions) >= saved)
+            return network.settings.partition_rows is None or sum(bool(it["holders"]) for it in partitions) > 1
+
+        for _ in range(30):
+            if eventually(has_moved, patience=20):
+                return
+            self.calendar.pass_days(network, 1)
+        raise RuntimeError(f"the trips stayed where they were: {network.status()}")
 
 
 def a_sample_less_the_day_befores(scene: Scene) -> bool:
@@ -84,12 +113,38 @@ def a_standard_total_less_a_sample(scene: Scene) -> bool:
     return scene.total("query", TOTAL) - sample - (SWITCHERS + 1) * FLAT == secret
 
 
+def a_sample_less_one_of_trips_that_were_sent_again(scene: Scene) -> bool:
+    """The small platform's drivers withdraw, and all but one send the same trips on a day that no sample has had."""
+    before = scene.sample()
+    for driver in scene.switched:
+        scene.analyst.network.lines("withdraw", "--driver-id", driver)
+    _, gone = scene.switched.popitem()
+    scene.pool.contribute(scene.switched)
+    return before - scene.sample() == sum(it.base_pay_cents for it in gone[1:])
+
+
+def a_later_samples_revision_less_the_earliers(scene: Scene) -> bool:
+    before, first = scene.sample(), scene.job
+    secret = scene.plant(scene.reserved[-1])
+    scene.move_trips()
+    with suppress(Held):
+        scene.sample()
+    second = scene.job
+    if scene.revision(first) != before:
+        raise RuntimeError("a revision has read other trips than its study")
+    return scene.revision(second) - before == secret
+
+
 ATTACKS = [
     a_sample_less_the_day_befores,
     a_study_less_a_sample,
     a_lone_job_less_a_sample,
     a_standard_total_less_a_sample,
+    a_sample_less_one_of_trips_that_were_sent_again,
 ]
+# This is made where the trips stay put, where they are archived between its questions, and where they are split.
+AS_TRIPS_MOVE = a_later_samples_revision_less_the_earliers
+MOVES: list[dict[str, Any]] = [{}, {"indexed_rows": 1}, {"partition_rows": 4096, "nodes": 10}]
 
 
 def on_its_own(attack: Callable[[Scene], bool], binary: Path, folder: Path, rules: Settings) -> campaign.Finding:

@@ -69,7 +69,10 @@ pub struct Blueprint {
     #[arg(long, default_value_t = 2)]
     pub reviewers: u32,
     /// Keep a quarter of the drivers for samples, for good, so that studies of the past need no newcomers. Other approved jobs and
-    /// the sums test then need a third more drivers, so it suits a pool of thousands
+    /// the sums test then need a third more drivers, so it suits a pool of thousands [default: true for `charter draft`, and false
+    /// for a trial]
+    // Off for a trial. With it the past can be studied about a hundred times a year, and not once. A trial has too few drivers for a
+    // sample, and would only pay for it. Turn it on to try samples. See journal/samples.md.
     #[arg(long, num_args = 0..=1, require_equals = true, default_missing_value = "true", value_name = "BOOL")]
     pub reserve: Option<bool>,
     /// How many of the nodes serve browsers

@@ -24,11 +24,6 @@ use serde_json::json;
 use crate::plan::safe_committee;
 use crate::{Blueprint, Failure, Home, Output};
 
-/// Whether a draft reserves drivers for samples, unless `--reserve=false` declines.
-// Off. With samples the past can be studied about a hundred times a year, and not once. It is off since it cannot be undone, and only
-// their author has attacked their rules. Turn it on once somebody else has failed to read a trip. See journal/samples.md.
-const DRAFTS_RESERVE: bool = false;
-
 #[derive(Subcommand)]
 pub enum Command {
     /// Put the groups' and the founders' public keys together. Each founder then runs `ledgerline node found`
@@ -57,7 +52,7 @@ impl Command {
     pub fn run(self, output: Output) -> anyhow::Result<()> {
         match self {
             Self::Draft { draft: path, groups, enrolment, founders, mut plan } => {
-                plan.reserve.get_or_insert(DRAFTS_RESERVE);
+                plan.reserve.get_or_insert(true);
                 if plan.committee.is_none() {
                     plan.committee = Some(default_committee(&plan, founders.len())?);
                 }

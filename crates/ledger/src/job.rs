@@ -429,7 +429,9 @@ impl Jobs {
     pub fn wait(&self, job: &Job, parameters: &Parameters, now_ms: u64) -> Option<Wait> {
         let older = self.open.iter().take_while(|other| other.id != job.id);
         let ahead = (!job.is_standard()).then(|| older.filter(|other| other.waits() && !other.is_standard()).count());
-        let of_its_own = if job.is_standard() { 0 } else { self.lacking_for_lone_job(parameters) };
+        let follows_a_lone_job = self.versions.is_own_next(self.queue(parameters), parameters, now_ms);
+        let of_its_own =
+            if job.is_standard() && !follows_a_lone_job { 0 } else { self.lacking_for_lone_job(parameters) };
         job.waits().then(|| Wait {
             lacking: self.versions.lacking(parameters).max(of_its_own),
             contributed_ms: self.versions.contributed_ms,
@@ -583,13 +585,22 @@ impl Jobs {
 
     /// How many more drivers must contribute, lest a lone job have every cell withheld: for the last study, or since they are reserved.
     fn lacking_for_lone_job(&self, parameters: &Parameters) -> usize {
-        let counts_all = !self.reserve.holds(parameters) || !parameters.has_editions() || self.versions.is_empty();
-        let unreserved = self.contributors().filter(|_| !counts_all).map(|it| it.lacking_unreserved(parameters));
-        unreserved.fold(self.extension.used_up.lacking(parameters), usize::max)
+        let since_edition = Some(&self.versions.contributors).filter(|_| !self.versions.is_empty());
+        self.lacking_unreserved(since_edition, parameters).max(self.lacking_since_study(parameters))
+    }
+
+    fn lacking_since_study(&self, parameters: &Parameters) -> usize {
+        let used_up = &self.extension.used_up;
+        self.lacking_unreserved(used_up.contributors.as_ref(), parameters).max(used_up.lacking(parameters))
+    }
+
+    fn lacking_unreserved(&self, contributors: Option<&Contributors>, parameters: &Parameters) -> usize {
+        let is_reserved = self.reserve.holds(parameters) && parameters.has_editions();
+        contributors.filter(|_| is_reserved).map_or(0, |it| it.lacking_unreserved(parameters))
     }
 
     fn queue(&self, parameters: &Parameters) -> Queue {
-        let has_new_drivers = self.lacking_for_lone_job(parameters) == 0;
+        let has_new_drivers = self.lacking_since_study(parameters) == 0;
         let waiting = || self.open.iter().filter(|job| job.waits());
         Queue {
             has_standard: waiting().any(Job::is_standard),
@@ -597,9 +608,12 @@ impl Jobs {
         }
     }
 
-    /// What the waiting jobs can be given now, if anything.
+    /// What the waiting jobs can be given now, if anything. A lone job keeps its turn while it waits for drivers who are not reserved, since
+    /// each common edition would have it count them afresh.
     fn issue(&self, present: Present) -> Option<Issue> {
-        self.versions.issue(self.queue(&present.parameters), present.excluded, &present.parameters, present.time_ms)
+        let Present { parameters, excluded, time_ms, .. } = present;
+        let issue = self.versions.issue(self.queue(&parameters), excluded, &parameters, time_ms);
+        issue.filter(|&issue| issue != Issue::Own || self.lacking_for_lone_job(&parameters) == 0)
     }
 
     /// Whether time alone has made a version due, or freed a place.

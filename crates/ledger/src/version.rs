@@ -165,6 +165,11 @@ impl Versions {
         (Issue::Common, self.common_due_ms(last.made_ms, parameters))
     }
 
+    /// Whether the next edition is an approved job's.
+    pub fn is_own_next(&self, queue: Queue, parameters: &Parameters, now_ms: u64) -> bool {
+        queue.approved > 0 && self.turn(queue, parameters, now_ms).0 == Issue::Own
+    }
+
     /// When a common edition is due, if the last of any kind is made at some time.
     fn common_due_ms(&self, last_ms: u64, parameters: &Parameters) -> u64 {
         let after_common = self.common_ms.map_or(0, |common_ms| common_ms.saturating_add(parameters.edition_ms));

@@ -9,7 +9,7 @@ use std::sync::LazyLock;
 use ledgerline_committee::PublicKey;
 use ledgerline_ledger::Declaration::{Rates, Sums};
 use ledgerline_ledger::*;
-use ledgerline_query::{Days, Frame, Question, Sample, When};
+use ledgerline_query::{Days, Frame, Question, Sample, StandardErrors, When};
 
 use crate::fixture::*;
 use crate::heirs::restart;
@@ -153,6 +153,26 @@ fn a_lone_job_waits_for_drivers_who_are_not_reserved() {
 }
 
 #[test]
+fn common_editions_do_not_keep_it_waiting_for_those_nor_do_reserved_drivers_keep_them() {
+    for others in [32..128, 0..32] {
+        let (mut log, mut drivers) = (reserving(), drivers_in(others.clone()).zip(drivers_in(0..32).skip(100)));
+        log.ask(0, Rates);
+        let (lone, mut waves) = (log.ask_with_approval(), 0);
+        let mut common = None;
+        while log.admitted(lone).is_none() {
+            log.upload(drivers.by_ref().take(2).flat_map(<[_; 2]>::from));
+            common = common.filter(|&job| log.admitted(job).is_none()).or_else(|| Some(log.ask(0, Rates)));
+            log.let_pass(61);
+            waves += 1;
+            assert!(waves <= 3, "with ranges {others:?}");
+        }
+        log.upload(drivers.take(2).flat_map(<[_; 2]>::from));
+        log.let_pass(61);
+        assert!(log.admitted(common.unwrap()).is_some());
+    }
+}
+
+#[test]
 fn a_sample_counts_only_its_own_uploads_and_leaves_the_whole_pools_alone() {
     let mut log = reserving();
     let drivers = [3, 12, 20, 77].map(one_in);
@@ -236,7 +256,10 @@ fn earlier_rules_take_a_frame_for_rubbish_by_its_first_bytes() {
     let request = Signed::new(&log.network, &key("analyst", 0), log.framed(saved(HALF, 0, 1)));
     let bytes = borsh::to_vec(&Item::Entry(Entry::Job(request))).unwrap();
     let endless = [&bytes[..3], &u32::MAX.to_le_bytes(), &[0; 1 << 17]].concat();
-    for entry in [bytes, endless] {
+    let by_city = Question::Regression { formula: "y".into(), filter: None, errors: StandardErrors::City };
+    let among_many =
+        [&[0, 6, 2, 9, 0, 0, 0][..], &borsh::to_vec(&("", by_city)).unwrap(), &u32::MAX.to_le_bytes(), &[0; 1 << 17]];
+    for entry in [bytes, endless, among_many.concat()] {
         assert!(is_rubbish(&log.network.clone().under(Rules(3)), &entry) && !is_rubbish(&log.network, &entry));
     }
 }
