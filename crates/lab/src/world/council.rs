@@ -43,8 +43,8 @@ pub enum Mischief {
     Usurper(usize),
     /// No committee's Seat or Release gets in.
     NoHandovers,
-    /// Blocks are from 6 to 22 s old when nodes have them, as on saturated machines.
-    Late,
+    /// Blocks are between so many seconds old when nodes have them, as on saturated machines.
+    Late(u64, u64),
 }
 
 #[derive(Default)]
@@ -116,8 +116,7 @@ impl Council {
                 assert!(step.reached.state.survives_encoding(), "a snapshot would lose a part of the state");
                 log.filed.extend(step.applied.iter().filter_map(|it| it.outcome.as_ref().ok()?.filed.clone()));
                 self.replica.publish(step);
-                let lateness = if log.mischief == Some(Mischief::Late) { lateness(now()) } else { Duration::ZERO };
-                log.blocks.push((now() + round_trip * 3 / 2 + lateness, self.notary.certify(block)));
+                log.blocks.push((now() + round_trip * 3 / 2 + lateness(log.mischief), self.notary.certify(block)));
             }
         }
         kernel::with(|kernel| {
@@ -144,9 +143,11 @@ impl Council {
 }
 
 /// It rises and falls by 0.4 s a second, so that no node takes it for its clock's error.
-fn lateness(now: Duration) -> Duration {
-    let phase_ms = (now.as_millis() % 80_000) as u64;
-    Duration::from_millis(6_000 + phase_ms.abs_diff(40_000) * 2 / 5)
+fn lateness(mischief: Option<Mischief>) -> Duration {
+    let Some(Mischief::Late(least, most)) = mischief else { return Duration::ZERO };
+    let rise_ms = (most - least) * 2_500;
+    let phase_ms = now().as_millis() as u64 % (2 * rise_ms);
+    Duration::from_millis(1_000 * least + phase_ms.abs_diff(rise_ms) * 2 / 5)
 }
 
 /// The most members that are running and reach each other, and the round trip of the median one.

@@ -29,6 +29,13 @@ impl Scenario {
         scenario
     }
 
+    pub(super) fn repair_under_jobs(seats: usize, trips: usize) -> Self {
+        let mut scenario = Self::repair(seats, trips, false);
+        let wait = scenario.steps.iter_mut().find(|it| matches!(it.1, Step::AwaitResharing)).expect("a repair has one");
+        wait.1 = Step::AskUntilReshared;
+        scenario
+    }
+
     /// There are so many nodes that the council can do without those who are lost.
     pub(super) fn rescue(seats: usize, trips: usize) -> Self {
         let mut scenario = Self::calm(seats, vec![HOME_LINE; 2 * seats + 1], SECOND * 3600);
@@ -46,12 +53,12 @@ impl Scenario {
     }
 
     /// Only the one member is lost, so any further handoff has undone work.
-    pub(super) fn late_log(seats: usize, trips: usize, dice: &mut Dice) -> Self {
+    pub(super) fn late_log(seats: usize, trips: usize, (least, most): (u64, u64), dice: &mut Dice) -> Self {
         let mut scenario = Self::calm(seats, vec![HOME_LINE; seats + 3], SECOND * 3600);
         scenario.load(trips.div_ceil(TRIPS_EACH), TRIPS_EACH);
         let (loss, contribute) =
             (SECOND * 40 + dice.up_to(SECOND * 80), Step::Contribute { driver: 1000, trips: 12, repeats: 0 });
-        scenario.at(SECOND, [Step::DelayBlocks]);
+        scenario.at(SECOND, [Step::DelayBlocks(least, most)]);
         scenario.at(loss, [Step::Phase("repair"), Step::Decimate(1), Step::AwaitDraw, Step::AwaitResharing]);
         scenario.at(loss, [Step::Phase("work"), contribute, Step::Ask(Query::Totals), Step::Settle]);
         scenario
