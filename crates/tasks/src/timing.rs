@@ -73,9 +73,9 @@ impl Lags {
         }
     }
 
-    /// The worst that this node tells others.
+    /// The worst that this node tells others of a repair's links. Background work is held back on purpose, so its lag says nothing of those.
     pub fn own(&self) -> Duration {
-        self.all(Class::Background).remove(&self.node.id()).unwrap_or_default()
+        self.all(Class::Repair).remove(&self.node.id()).unwrap_or_default()
     }
 
     /// The lags of this node's own links, and those that others have told of.
