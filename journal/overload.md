@@ -32,3 +32,64 @@ A re-sharing that passes over a member who is not absent keeps its 15 s. That on
 It costs a leader whose entry has failed 55 s before it can lead again, where it was 15, since its fellows keep what they have signed for. Others can lead meanwhile.
 
 **Wrong guess:** that the signatures' life was why requests lacked a quorum. Those requests never reached the log. Members had refused them after 5 s.
+
+## In the simulator
+
+`world --scenario late-log --committee 7 --trips 1000` delivers every block 6 to 22 s late, and one member vanishes.
+
+| | From the loss until the new committee holds everything |
+| --- | --- |
+| before | no committee was drawn in 600 s, in four seeds of four |
+| after | 65 to 103 s in eight of eight, with one handoff each. A receipt and a job then took 35 to 53 s together |
+| after, but with the old lives, or with the old 5 s | the same as after, to the tenth of a second |
+
+So that gain is all the first row's. There every node is equally late, and a re-sharing happened to be signed while blocks were under 15 s old. The longer waits are for nodes that are unequally late, which it does not simulate.
+
+**Still open (LG9).** With blocks 22 to 27 s late (`later-log`) nothing is drawn. A registration waits one grace period for its answers, and a draw 10 s for the beacon.
+We tried beginning the grace period again while under a third of the nodes had answered, for three periods at most. No committee was drawn even so, we think for want of the beacon, and six tests of the log's rules failed, so it was left out.
+A real council should not be that late, since it votes for nothing while its own nodes are 24 blocks behind.
+
+## Slow rescues
+
+`slow_rescues_all_end` had failed on some redraws ([H10](bugs/H10-rescue-carried-twice.md)). Of 24 seeds at 150 kbit/s one took 549 s and 50 MB, where the rest took 277 to 432 s and 24 to 35 MB. On the next build another seed's analyst gave up.
+In both, living members had missed a registration. A trace showed why: each of three newcomers asked all four holders for 90 kB of papers, and those answers were of the control class, which has no bound on its bytes in flight.
+Probes, blocks and the answers to the registration waited behind them for up to 29 s. Papers are now bulk of the rescue class. Seeds 12 to 23 then took 287 to 389 s and 26 to 33 MB, and raised no false alarm, where 16 seeds had raised 23.
+At one failure in 24, twelve seeds do not show that none is left.
+
+The lag that a node reported as its own included that of background work, which is held back on purpose. While masks were being made, a dead leader would so have kept the floor. That was found by reading.
+
+## A window for rescues
+
+A committee that lacks over three members repairs as a rescue, as about a third do after a storm, and rescues had [no window](repairs-that-give-way.md). Without one a receipt among 22 had taken 5.4 s, and 9.1 at worst.
+With `world --scenario receipts-amid-rescue --trips 24000`, one run each:
+
+| A rescue's window | The rescue, s | Median receipt, s |
+| --- | --- | --- |
+| none | 16.6 | 1.27 |
+| aims at 25 ms | 16.1 | 0.90 |
+| aims at 12 ms | 16.6 | 0.91 |
+
+The simulator loses no packets, so it shows only a part of the harm. We chose 40 ms, so that a job, which bears 25, still gives way to a rescue. That value itself was not timed.
+
+## A repair under unbroken jobs
+
+With three filtered medians always open, a repair of 32,000 trips among 7 on home lines took 113 s, where it takes 15.8 alone (`world --scenario repair-under-jobs`, one run each). That is the throttle's tenth for 90 s, and then its third.
+
+## What a receipt, a handoff and the log cost
+
+Forty real nodes, with a committee and a council of 22, gave 40 receipts one at a time, and then replaced two members. This is processor time by `perf`, in one run of a release build on a busy machine, before the changes above.
+Signatures are that time over the 41 µs that a follower took for each.
+
+| For one node | ms | Of which |
+| --- | --- | --- |
+| following a block | 2.7 | its certificate 1.7 |
+| following another committee's batch | 1.1 | 22 signatures 0.9 |
+| making a batch of one upload, as a member | 30 | about 140 signatures 5.8; the kernel 6.4; allocating and copying 4.4; key exchanges 0.1 |
+| a block, on the council | 22 | pairings 9 |
+| following a registration and a handoff | 11 | about 220 signatures 9 |
+| a handoff of a small partition, as a member | 240 | about 250 more signatures 10; the kernel 87; key exchanges 1 |
+
+At 50,000 uploads an hour a node follows four blocks and 14 batches a second, and makes 0.44. That is 26 ms and 13 ms a second, or 4% of a volunteer's core, and 31 cores for 800 nodes on one machine.
+Key exchanges cost next to nothing in calm. We take the earlier profile's 29% to have come of the overload itself, by the handshakes and the repeated checks above, but have not profiled that again.
+
+The largest item is the signatures of other committees' batches, at 1.3% of a core. Checking them together would about halve it, but changes which signatures count, and replicas must agree on that. It was not worth a rule.
