@@ -18,6 +18,9 @@ use ledgerline_tasks::spill::{SpillStore, Stowed};
 pub const PART: usize = 1 << 18;
 /// The most elements in a repair session of more than one batch. It is read from the disk, and written, in one go.
 pub const LOAD: usize = 4 * PART;
+/// A top-up of no more elements goes as a rescue does. Members miss new batches all the time, and jobs need holders of all, so it must not
+/// have the queues and the timeouts of a handoff.
+pub const SMALL_TOP_UP: usize = PART / 4;
 
 /// How some batches travel. A member has them as the store does: all their trips, column after column, then all their
 /// headers likewise, and then their keys.
@@ -195,6 +198,8 @@ pub(super) struct Carry {
     pub(crate) rotation: usize,
     /// Whether the leader has had no cause to doubt anybody.
     pub(crate) is_hopeful: bool,
+    /// Whether it is all of a [small top-up](SMALL_TOP_UP).
+    pub(crate) is_urgent: bool,
     /// A sender's shares, with the hash of their sharings' names.
     pub(crate) held: Option<(Digest, Stowed<Shares>)>,
     /// Where a receiver puts its own. A leader can have it keep many results.
@@ -205,7 +210,7 @@ impl Program for Carry {
     type Output = Stowed<Shares>;
 
     fn class(&self) -> Class {
-        if matches!(self.method, Method::Rescue(_)) { Class::Rescue } else { Class::Repair }
+        if self.is_urgent || matches!(self.method, Method::Rescue(_)) { Class::Rescue } else { Class::Repair }
     }
 
     fn holdings(&self) -> Vec<Input> {

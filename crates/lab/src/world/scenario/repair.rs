@@ -36,6 +36,22 @@ impl Scenario {
         scenario
     }
 
+    pub(super) fn top_up_amid_repair(seats: usize, trips: usize, kbit_s: u64) -> Self {
+        let mut scenario = Self::calm(seats, vec![HOME_LINE; seats + 1], SECOND * 3600);
+        scenario.load(trips.div_ceil(TRIPS_EACH), TRIPS_EACH);
+        let loss = [Step::AwaitHonestHolders, Step::NarrowNodes(kbit_s), Step::Decimate(1), Step::AwaitDraw];
+        scenario.at(SECOND * 20, loss);
+        let miss = [
+            Step::FirstMembers(3..4, |node| Step::Pause(node, true)),
+            Step::Contribute { driver: 1000, trips: 12, repeats: 0 },
+            Step::Settle,
+            Step::FirstMembers(3..4, |node| Step::Pause(node, false)),
+        ];
+        scenario.at(SECOND * 50, miss);
+        scenario.at(SECOND * 50, [Step::Phase("top-up"), Step::AwaitTopUp, Step::Phase("rest"), Step::AwaitResharing]);
+        scenario
+    }
+
     /// There are so many nodes that the council can do without those who are lost.
     pub(super) fn rescue(seats: usize, trips: usize) -> Self {
         let mut scenario = Self::calm(seats, vec![HOME_LINE; 2 * seats + 1], SECOND * 3600);
