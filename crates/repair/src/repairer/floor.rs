@@ -232,10 +232,14 @@ impl Repairer {
     }
 
     /// The fellows who have not been missed for long. A busy one misses a probe now and then, and while links lag it is most
-    /// likely behind its own repair session's bytes.
+    /// likely behind its own repair session's bytes. But one that the log has as absent is not, however lately it has led.
     fn present(&self) -> Seats {
         let (members, lags) = (&self.seat.committee.members, !self.tasks.lags.own().is_zero());
-        let is_present = |&seat: &Place| lags || self.tasks.detector.silence(&members[seat].id) < READYING;
+        let current = self.seat.node.replica().current();
+        let is_present = |&seat: &Place| {
+            let id = &members[seat].id;
+            (lags && !current.state.roster().is_absent(id)) || self.tasks.detector.silence(id) < READYING
+        };
         (0..members.len()).filter(|&seat| seat != self.seat.place).filter(is_present).collect()
     }
 }
