@@ -71,6 +71,26 @@ With `world --scenario receipts-amid-rescue --trips 24000`, one run each:
 
 The simulator loses no packets, so it shows only a part of the harm. We chose 40 ms, so that a job, which bears 25, still gives way to a rescue. That value itself was not timed.
 
+## Top-ups beside a handoff
+
+At full size, a sitting committee made a top-up every few seconds until its handoff began, and then one in a minute or two. Members went on missing new batches, so only 13 or 14 of 22 held everything, and a median waited 163 s for that partition.
+A handoff's links lag by tens of seconds, which stretches every wait of the repair class. `world --scenario top-up-amid-repair --committee 7 --trips 6000 --kbit 2000` has one member miss a batch in a handoff.
+
+| Each on top of the last | Seconds until it is topped up, in seeds 0 to 4 |
+| --- | --- |
+| before | 54, 45, 17, 7, 62. The first two ended only with the handoff |
+| a top-up of up to 512 kB goes in the rescue class, with its shorter queues and timeouts | 52, 11, 13, 20, 45 |
+| an absent member does not keep the floor | 5, 11, 13, 20, 12 |
+
+While links lagged every fellow counted as present, and a claim to the floor stood for 35 s times the stretch. So the very member that was being replaced kept the floor, if it had lately led a top-up.
+We had first blamed the queues alone. The first change's own gain is within the spread of these seeds. Neither has been run at full size.
+
+## 800 nodes on one machine
+
+Before these changes, 800 nodes with committees of 22 and a council of 31 ran once on 32 cores, with 300 drivers' trips and four uploads a second. In calm they used 23 cores, and a receipt took 1.0 s.
+Then 108 were killed under eight jobs. The load rose to 1,400, and blocks were up to 19 s old. After 115 s only one partition of 32 was in a handoff, none was whole, no job had ended, and receipts took 36 s. 231 repairs had come to nothing, and 15 had made sharings.
+No node passed 174 MB. The machine, which had 128 GB, failed during the next run, perhaps for want of memory. **So there is no such figure after the changes.**
+
 ## A repair under unbroken jobs
 
 With three filtered medians always open, a repair of 32,000 trips among 7 on home lines took 113 s, where it takes 15.8 alone (`world --scenario repair-under-jobs`, one run each). That is the throttle's tenth for 90 s, and then its third.

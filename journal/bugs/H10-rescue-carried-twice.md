@@ -1,6 +1,6 @@
 # H10. On very narrow links a rescue is carried more than once
 
-**Status:** rescues end down to 150 kbit/s, and not at 60. The last section has the present state
+**Status:** rescues end down to 150 kbit/s, and not at 60. The last cause that was found is in [the note on overload](../overload.md#slow-rescues)
 
 **Found by.** A run of the simulator on narrow links. Who ran it is not on record.
 
