@@ -85,6 +85,14 @@ A handoff's links lag by tens of seconds, which stretches every wait of the repa
 While links lagged every fellow counted as present, and a claim to the floor stood for 35 s times the stretch. So the very member that was being replaced kept the floor, if it had lately led a top-up.
 We had first blamed the queues alone. The first change's own gain is within the spread of these seeds. Neither has been run at full size.
 
+## Still open: a Seat that follows another at once
+
+In the storm at full size, one partition's incoming committee had lost two members. It took its seat after 33 minutes, without the 202 batches that had been saved since its draw, and was at once drawn for repair.
+`Partition::demands` lets Seat wait for nothing if the sitting committee could not run a job, and for want of those few batches it could not. So 14 s later the third committee sat with none of 1,112, and jobs waited for it. Nothing was lost.
+The 202 then took 27 s to carry. This is read from the logs and the code, and has no test yet.
+
+The likely mend: Seat should count a sitting committee as working while it has its quorum, and lacks only what an outgoing one is still sending it.
+
 ## 800 nodes on one machine
 
 Before these changes, 800 nodes with committees of 22 and a council of 31 ran once on 32 cores, with 300 drivers' trips and four uploads a second. In calm they used 23 cores, and a receipt took 1.0 s.
