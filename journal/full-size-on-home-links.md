@@ -59,7 +59,7 @@ On B, with eight handoffs under way, 15 each of those four jobs were asked at on
 | trips lost | none seen. The log counted all 2,034,862 uploads that had a receipt, and an answer after the kill had all of its version. But the closing regression was not answered in 55 s | none | **not shown to the end** |
 
 - **No committee lost its quorum;** the worst lost seven. The log had the 100 absent, and the draws made, after about 50 s. It also had some 25 live nodes absent for a moment.
-- **One partition's top-ups stopped for over five minutes.** It lacked three members, so its repairs gave way to jobs. Its handoff logged about nine batches a minute, and its full holders fell from 18 to 5. The stall of all jobs began as they passed 8, and clients named that partition.
+- **One partition's top-ups stopped for over five minutes.** It lacked three members, so its repairs gave way to jobs. Its handoff logged about nine batches a minute, and its full holders fell from 18 to 5. The stall of all jobs began as they passed 8, and the next client to give up named that partition.
   They were back at 10 a minute after the jobs were cancelled.
 - **A long handoff can end in an empty committee.** Another partition's had taken 33 minutes. [Seat](../docs/design/repair.md) asks only for the batches from before the draw, and about 200 later ones were still to come, so the new committee had no full holder. It had two vacancies too.
   A third was drawn and seated 14 s later, with nothing, since the second could run no job. So all 1,112 batches had to move again while the 18 members that had them could not serve, and the closing regression waited for that. The rules are from the design; we saw only the steps.
