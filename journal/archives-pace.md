@@ -50,3 +50,16 @@ The state gained 0.9 kB a step, in which there are two jobs, a withdrawal and a 
 
 Both runs were made before an archiving partition's summary had totals for every driver who has ever uploaded. Those are 8.2 kB a driver at 512 cities, in each of two generations, so **handoffs now grow with the drivers**, up to 182,000 a partition.
 By `plan`'s assumptions that adds 1.5 GB to a seat in year 1 and 3 GB in year 5, after which the totals are dropped.
+
+## The forecast
+
+`plan --committee 22 --trips-each 12`, for 800 nodes. It does not forecast memory.
+
+| | Year 1 | Its target | Year 5 | Year 10 | Its target |
+| --- | --- | --- | --- | --- | --- |
+| a node's mean traffic, Mbit/s | 23 | 20 | 30 | 27 | 25 |
+| its disk in a handoff, GB | 14 | 10 | | 40 | 27 |
+| the yearly risk of losing any trip | 0.083% | 0.1% | 0.2% | 0.034% | 0.1% |
+| archiving's pace, in times the intake | 0.8 | 3 | 0.5 | 0.8 | 3 |
+
+Before the drivers' totals year 1 had 19 Mbit/s, 11 GB and 0.029%. The disk is that of a node with two slots, where the mean has 1.3. With a window of 45 million rows, which still holds 40 million trips, the traffic is 21 and 24.

@@ -52,6 +52,8 @@ The figures are the fewest honest fragments in 60 simulated days (`crates/archiv
 Plain turns made the decoys fatal: a decoy is not scarce, so it takes three times as much of the allowance as the objects that it displaces, and slow liars draw it out for longer. On 40 nodes an owner has 25 slots and a storm may take
 eight owners, so 258 is no margin. Those runs give one partition its tenth year's objects, whose repair alone takes 12 Mbit/s there.
 
+A third of the slots no longer destroyed an object by hiding that one alone: 277 fragments were left. They still can by claiming half and answering late, so the test that shows that limit now has them do so.
+
 | Not chosen | Why |
 | --- | --- |
 | Scarce objects strictly first, and turns within each kind | a hidden object then waits until it looks scarce, with 384 honest fragments. It lost one on 40 nodes, and left 302 on 60 and 100 |
