@@ -54,7 +54,7 @@ A real council should not be that late, since it votes for nothing while its own
 `slow_rescues_all_end` had failed on some redraws ([H10](bugs/H10-rescue-carried-twice.md)). Of 24 seeds at 150 kbit/s one took 549 s and 50 MB, where the rest took 277 to 432 s and 24 to 35 MB. On the next build another seed's analyst gave up.
 In both, living members had missed a registration. A trace showed why: each of three newcomers asked all four holders for 90 kB of papers, and those answers were of the control class, which has no bound on its bytes in flight.
 Probes, blocks and the answers to the registration waited behind them for up to 29 s. Papers are now bulk of the rescue class. Seeds 12 to 23 then took 287 to 389 s and 26 to 33 MB, and raised no false alarm, where 16 seeds had raised 23.
-At one failure in 24, twelve seeds do not show that none is left.
+At one failure in 24, twelve seeds do not show that none is left. At 110 kbit/s one seed of eight still did not end, and at 60 two of three.
 
 The lag that a node reported as its own included that of background work, which is held back on purpose. While masks were being made, a dead leader would so have kept the floor. That was found by reading.
 
