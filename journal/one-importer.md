@@ -60,6 +60,7 @@ with other work on it, at loads of 20 to 250 on 32 cores, so only those that wer
 | WebAssembly, the same, in the same minute | 1.22, 1.26, 1.42 | 1.27, 1.13, 1.29 |
 | TypeScript, slowed four times, load 30 | 12.0, 14.0, 12.5 | not timed |
 | WebAssembly, slowed four times, load 150 | 5.6, 6.1, 5.5 | 6.5, 4.8, 6.0 |
+| the same on another day, on four cores, load 35 | 3.8, 4.0, 4.1 | 5.3, 4.4, 3.6 |
 
 **A wrong guess:** that WebAssembly would be faster as it stood. It was about twice as slow. Each step below was timed once, in Node.js under its profiler:
 

@@ -34,6 +34,9 @@ the planner works the selected columns out on a cell with no figures.
 
 Withheld rows are asked for, and not the default. An empty cell is withheld like a thin one, so a table by city on a pool with three cities would be nine tenths blank, and every program that sums a column would meet NaN.
 
+The page's CSV has neither units nor withheld rows, and programs read it as it is. So those are in a second file. The node that finishes an answer for the page does not work out
+the selected columns of a withheld cell, so there its keys have a column of their own.
+
 ## Pickles
 
 An answer held its connection, for `export`. Fetching the exhibit while pickling would have made `pickle.dumps` wait on a network, and connecting while unpickling would fail on a colleague's machine.
