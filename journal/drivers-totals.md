@@ -61,6 +61,9 @@ The tests for ten drivers are apart from the figures, on trips. Carrying each lo
 In the simulator, on four seats with some hundred rows, the median driver took 0.7 s and 282 hops, where decrypting those rows took 1.9 s and 712 (m). Beside a withdrawal that the summary had yet to follow it took 1.8 s.
 **It has not been timed at the reference.** It divides as many logbooks there as a pool of returning drivers does with stored figures (c). An attempt at 300 logbooks in 505 places declared 41 MB, and held 44 (m).
 
+One run of `bench life` with 512 cities, four seats and four small objects checked every answer, and retired nothing. Its handoffs went from 36 MB to 967 over all members once it had a summary, and memory from 201 MB to 448 (m).
+So with so many cities even a toy partition has a heavy summary, and these pages are about half of it (c).
+
 At first no round looked anything up, and every answer was right. A subquery's filter always asks whether its driver has rows, which the lookup took for a condition. So the test also counts the jobs that fetched nothing.
 
 ## Stages
