@@ -429,13 +429,13 @@ impl Jobs {
     pub fn wait(&self, job: &Job, parameters: &Parameters, now_ms: u64) -> Option<Wait> {
         let older = self.open.iter().take_while(|other| other.id != job.id);
         let ahead = (!job.is_standard()).then(|| older.filter(|other| other.waits() && !other.is_standard()).count());
-        let follows_a_lone_job = self.versions.is_own_next(self.queue(parameters), parameters, now_ms);
+        let follows_a_lone_job = self.versions.is_own_next(self.queue(parameters, now_ms), parameters, now_ms);
         let of_its_own =
             if job.is_standard() && !follows_a_lone_job { 0 } else { self.lacking_for_lone_job(parameters) };
         job.waits().then(|| Wait {
             lacking: self.versions.lacking(parameters).max(of_its_own),
             contributed_ms: self.versions.contributed_ms,
-            due_ms: self.versions.due_ms(self.queue(parameters), ahead, parameters, now_ms),
+            due_ms: self.versions.due_ms(self.queue(parameters, now_ms), ahead, parameters, now_ms),
         })
     }
 
@@ -599,8 +599,9 @@ impl Jobs {
         contributors.filter(|_| is_reserved).map_or(0, |it| it.lacking_unreserved(parameters))
     }
 
-    fn queue(&self, parameters: &Parameters) -> Queue {
-        let has_new_drivers = self.lacking_since_study(parameters) == 0;
+    fn queue(&self, parameters: &Parameters, now_ms: u64) -> Queue {
+        let gives_way = self.versions.is_overdue(parameters, now_ms) && self.lacking_for_lone_job(parameters) > 0;
+        let has_new_drivers = self.lacking_since_study(parameters) == 0 && !gives_way;
         let waiting = || self.open.iter().filter(|job| job.waits());
         Queue {
             has_standard: waiting().any(Job::is_standard),
@@ -608,11 +609,11 @@ impl Jobs {
         }
     }
 
-    /// What the waiting jobs can be given now, if anything. A lone job keeps its turn while it waits for drivers who are not reserved, since
+    /// What the waiting jobs can be given now, if anything. For a while, a lone job keeps its turn as it waits for drivers who are not reserved, since
     /// each common edition would have it count them afresh.
     fn issue(&self, present: Present) -> Option<Issue> {
         let Present { parameters, excluded, time_ms, .. } = present;
-        let issue = self.versions.issue(self.queue(&parameters), excluded, &parameters, time_ms);
+        let issue = self.versions.issue(self.queue(&parameters, time_ms), excluded, &parameters, time_ms);
         issue.filter(|&issue| issue != Issue::Own || self.lacking_for_lone_job(&parameters) == 0)
     }
 

@@ -165,6 +165,13 @@ impl Versions {
         (Issue::Common, self.common_due_ms(last.made_ms, parameters))
     }
 
+    /// Whether the last edition is so old that an approved job which still lacks drivers must let a common one go first.
+    pub fn is_overdue(&self, parameters: &Parameters, now_ms: u64) -> bool {
+        const EDITIONS: u64 = 6;
+        let patience_ms = parameters.edition_ms.saturating_mul(EDITIONS);
+        self.last_edition.is_some_and(|last| now_ms >= last.made_ms.saturating_add(patience_ms))
+    }
+
     /// Whether the next edition is an approved job's.
     pub fn is_own_next(&self, queue: Queue, parameters: &Parameters, now_ms: u64) -> bool {
         queue.approved > 0 && self.turn(queue, parameters, now_ms).0 == Issue::Own

@@ -173,6 +173,22 @@ fn common_editions_do_not_keep_it_waiting_for_those_nor_do_reserved_drivers_keep
 }
 
 #[test]
+fn a_lone_job_that_never_gets_its_drivers_holds_common_editions_up_only_for_a_while() {
+    let mut log = reserving();
+    log.ask(0, Rates);
+    let lone = log.ask_with_approval();
+    let regulars = Vec::from_iter(drivers_in(0..32).take(4));
+    for _ in 0..2 {
+        log.upload(regulars.clone());
+        let common = log.ask(0, Rates);
+        log.let_pass(61);
+        assert_eq!(log.admitted(common), None);
+        (0..6).for_each(|_| _ = log.let_pass(61));
+        assert!(log.admitted(common).is_some() && log.admitted(lone).is_none());
+    }
+}
+
+#[test]
 fn a_sample_counts_only_its_own_uploads_and_leaves_the_whole_pools_alone() {
     let mut log = reserving();
     let drivers = [3, 12, 20, 77].map(one_in);
