@@ -61,7 +61,7 @@ pub(super) struct Post {
 }
 
 /// That of a round's chunks, and that of any with retired rows.
-type Limits = (ChunkLimit, Option<ChunkLimit>);
+type Limits = (ChunkLimit, u64, Option<ChunkLimit>);
 
 type Results = Arc<[Arc<Slot<Stowed<Summed>>>]>;
 
@@ -151,19 +151,8 @@ impl Post {
 
     /// Waits until the committee has sat, and cuts its rows for a round: around a summary or figures, if the round can read those.
     pub(crate) async fn rows(&self, leg: &Leg, summary: Option<Summary>, held: HeldFigures) -> Arc<Rows> {
-        let boundary = || self.boundary(&self.work.node.replica().current());
-        loop {
-            // A forced retirement waits for no job. The batches that it takes meanwhile would be read neither from the archive nor here.
-            let (before, rows) = (boundary(), self.cut(leg, summary.clone(), held.clone()).await);
-            if boundary() == before {
-                return rows;
-            }
-        }
-    }
-
-    async fn cut(&self, leg: &Leg, summary: Option<Summary>, held: HeldFigures) -> Arc<Rows> {
         let uncut = self.uncut.subscribe().wait_for(Option::is_some).await.ok().and_then(|uncut| uncut.clone());
-        let ((seat, _, uncut), round) = (uncut.expect("the post holds the sender"), leg.round.clone());
+        let ((seat, below, uncut), round) = (uncut.expect("the post holds the sender"), leg.round.clone());
         let has_totals = summary.as_ref().is_some_and(|it| it.has_totals(self.work.format.schema()));
         let lookup = move |it: &Round| it.lookup().or_else(|| has_totals.then(|| it.lookup_of_drivers())?).cloned();
         let (limit, lookup, figures) =
@@ -186,7 +175,7 @@ impl Post {
             seat.reach(&self.work.node.replica().current()).await;
             return Arc::new(self.work.compute(move || uncut(limit, around, figures, retired)).await);
         }
-        let (mut known, limits) = (self.rows.lock().await, (limit, retired.as_ref().map(|it| it.narrow)));
+        let (mut known, limits) = (self.rows.lock().await, (limit, below, retired.as_ref().map(|it| it.narrow)));
         let rows = match known.iter().find(|known| known.0 == limits) {
             Some((_, rows)) => rows.clone(),
             None => {
