@@ -222,7 +222,7 @@ fn nor_by_answering_as_late_as_they_may() {
 /// Slots then vanish in clumps of ten.
 #[test]
 fn nor_on_a_roster_of_100_whichever_objects_they_claim() {
-    for claim in [Claim::Every(OBJECTS), Claim::Every(2), Claim::AllButDecoys] {
+    for claim in [Claim::Every(OBJECTS), Claim::Every(2), Claim::Every(1), Claim::AllButDecoys] {
         assert!(play_in(World { dawdle: true, claim, ..World::new(100, 7, false) }).fewest_fragments >= NEEDED);
     }
 }
