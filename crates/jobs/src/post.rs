@@ -60,7 +60,7 @@ pub(super) struct Post {
     results: Mutex<BTreeMap<(u32, Digest), Results>>,
 }
 
-/// That of a round's chunks, and that of any with retired rows.
+/// That of a round's chunks, the first batch that is not retired, and the limit of any chunks with retired rows.
 type Limits = (ChunkLimit, u64, Option<ChunkLimit>);
 
 type Results = Arc<[Arc<Slot<Stowed<Summed>>>]>;

@@ -167,8 +167,7 @@ impl Versions {
 
     /// Whether the last edition is so old that an approved job which still lacks drivers must let a common one go first.
     pub fn is_overdue(&self, parameters: &Parameters, now_ms: u64) -> bool {
-        const EDITIONS: u64 = 6;
-        let patience_ms = parameters.edition_ms.saturating_mul(EDITIONS);
+        let patience_ms = parameters.edition_ms.saturating_add(DAY_MS / 4);
         self.last_edition.is_some_and(|last| now_ms >= last.made_ms.saturating_add(patience_ms))
     }
 

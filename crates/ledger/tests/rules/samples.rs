@@ -183,7 +183,7 @@ fn a_lone_job_that_never_gets_its_drivers_holds_common_editions_up_only_for_a_wh
         let common = log.ask(0, Rates);
         log.let_pass(61);
         assert_eq!(log.admitted(common), None);
-        (0..6).for_each(|_| _ = log.let_pass(61));
+        log.let_pass(6 * 3600);
         assert!(log.admitted(common).is_some() && log.admitted(lone).is_none());
     }
 }
