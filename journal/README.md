@@ -8,6 +8,7 @@ One file for each decision: the problem, the options that were tried, their numb
 - [A hostile review of jobs](review-of-jobs.md)
 - [A hostile review of kings, batons, splitting and convoys](review-of-kings.md)
 - [A hostile review of packs and `saved_at`](review-of-packs.md)
+- [A reading of the late rules](review-of-overload-and-slots.md): a stall of common editions, a weakened test, and two leads on slots
 - [A hostile review of stripes, pieces, volumes, cities and pouches](review-of-stripes.md)
 - [A hostile review of the archive](review-of-the-archive.md)
 - [Checking the archive: an independent record, and two ways to lose it](checking-the-archive.md)
