@@ -107,3 +107,38 @@ Both had their summary, and the newer its running figures. The newer lab drove b
 - **Other tenants favoured the newer.** The cores waited 242, 95 and 138 s for the host in the older's runs, and 106, 3 and 18 s in the newer's.
 - The last line was left out of the later runs for lack of time. Neither median driver was timed at the reference.
 - Loading, and then making all that is stored, took 8.7 minutes with the older and 7.5 with the newer.
+
+## The same at 200,000 trips, with windows
+
+This is `5bdaa8b` against the protocols of `b5cbaf9f`, three times each, by turns, on an idle AMD EPYC of 32 virtual cores, with the folders in memory (tmpfs). The cores waited 2 to 29 s for their host in a run.
+
+    B="ledgerline-lab bench home --committee 22 --rows 200000 --charter=--partition-rows=750000 --seed 1 --extra-delay 0 --runs 1 --program PROGRAM --keep FOLDER"
+    $B --derive --only median,driver-median --measure status
+    timeout 410 $B --measure receipt,jobs,busy-repair --pause 12 --job-every 30 --only median,median,driver-median,windowed-median,regression
+
+| | `5bdaa8b`: wait, s | MB sent | The newer: wait, s | MB sent |
+| --- | --- | --- | --- | --- |
+| receipt | 1.00, 0.99, 1.00 | 0.2 | 1.00, 1.02, 0.96 | 0.2 |
+| median by city | 9.08, 9.14, 9.59 | 9.0 | 8.44, 8.37, 8.75 | 9.0 to 9.7 |
+| the same again | 9.32, 9.73, 9.54 | 9.0 | **7.82, 7.65, 7.94** | **15 to 16** |
+| median driver | 23.12, 23.98, 23.71 | 56 | 15.08, 15.25, 14.60 | 32 |
+| windowed median | 16.09, 15.48, 16.30 | 44 to 48 | 14.50, 13.45, 12.87 | 32 to 35 |
+| regression | 4.69, 3.66, 5.02 | 7 to 15 | 1.92, 2.10, 1.96 | 1.5 to 2.3 |
+| a repair beside jobs and uploads | 164, 173, 173 | 826 to 849 | **cut off, three times** | |
+| receipts in it: median; worst | 4.8; 9.3 and 4.9; 8.6 and 4.4; 8.9 | | | |
+| the median driver in it | 114, 107, 106 | | | |
+
+- **The newer's repair was never timed.** Its runs reached the limit of 410 s, which left the repair about four minutes, and they printed nothing of it. The older's whole runs took 386 to 402 s, so the limit was badly chosen.
+  A repair that gives way to these jobs should take about five minutes (calculated). But nothing here shows that it would have ended. The answers of the idle jobs were checked before that.
+- **The second median was slower than the 5.7 s of the run above,** which had no windows and paused for 15 s. Its home waited 1.2 s for masks in the run that we have the phases of, and it sent 9 MB more. So 12 s did not restock the first shelf,
+  which takes about 7 MB. The job then made its own beside the refill, which [now goes on](where-the-time-goes.md). The median driver's extra 15 MB are probably the same.
+  Why background work is still so slow on idle links among 22 is not known. The next step is to send the shelves in the repairs' class, or to let a job take over the refill that is under way.
+
+Where the newer's time went, from one run each. The home's members ended every phase within 0.06 s of each other, so one committee has no tail.
+
+| | Seconds in the log | Computing, % | Disk | Sending | Waiting for: the chunks and the transfer | the home's steps | the log | masks |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| median from the last answer | 7.35 | 7 | 0 | 31 | 18 | 27 | 6 | 10 |
+| median driver | 14.16 | 11 | 2 | 19 | 39 | 24 | 5 | 0 |
+| windowed median | 13.10 | 12 | 1 | 31 | 24 | 25 | 8 | 0 |
+| regression | 1.56 | 5 | 0 | 1 | 22 | 44 | 29 | 0 |

@@ -56,6 +56,7 @@ Two more came of [the run at full size](full-size-on-home-links.md), and were me
 ## What stands in the way
 
 - **Standard questions: hops.** The 85 above are 2.6 s, and the tree adds 8. All that we found to cut is below, and comes to about a dozen.
+- **Restocking masks.** [Among 22](reference-runs.md#the-same-at-200000-trips-with-windows) it still takes over 12 s, and a median that comes sooner takes 7.8 s. The gain among seven did not carry over.
 - **Scans at full size: the fall-back.** Partitions that kept to crew-only attempts summed the windowed median in 52 s, and the job took 191. What still sets it off was not traced. By the code, any member that misses
   a chunk's result does, and a later round's ordinary attempt cannot use what only a crew has kept, so it works the earlier rounds out again. Falling back for one round only, or keeping those columns for all, is the next thing to try.
 - **The median driver: reading its figures,** which takes 11 to 15 s a round at full size, over half of that on the core and the disk.
