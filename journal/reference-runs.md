@@ -110,7 +110,7 @@ Both had their summary, and the newer its running figures. The newer lab drove b
 
 ## The same at 200,000 trips, with windows
 
-This is `5bdaa8b` against the protocols of `b5cbaf9f`, three times each, by turns, on an idle AMD EPYC of 32 virtual cores, with the folders in memory (tmpfs). The cores waited 2 to 29 s for their host in a run.
+This is `5bdaa8b` against `e601b982` with the mends for masks, pauses and the last answer that end in `650dca5c`, three times each, by turns, on an idle AMD EPYC of 32 virtual cores, with the folders in memory (tmpfs). The cores waited 2 to 29 s for their host in a run.
 
     B="ledgerline-lab bench home --committee 22 --rows 200000 --charter=--partition-rows=750000 --seed 1 --extra-delay 0 --runs 1 --program PROGRAM --keep FOLDER"
     $B --derive --only median,driver-median --measure status
