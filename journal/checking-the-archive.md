@@ -36,9 +36,11 @@ Committees had 4 seats. One to four networks shared four cores with compilers, a
 | the same | 7c408a85 | three liars, power, kills, cuts, pauses, rot | 21,824 | 59 | progress: a census at the end. P51: `cancel` exited with 2 for a job that the log never had |
 | ordeal, 8 nodes, epochs of 40 s | 8d7911ac | a decree beside an old disk | 2,584 | 1 | progress: a queue of 13 jobs |
 | soak, epochs of 20 s; stopped after its failure | 8d7911ac | leaving, new and old disks, a replacement, a liar, a new city | 2,092 | 39 | progress: a census |
+| ordeal, 8 nodes and then 13, epochs of 40 s, after the last mends. Its seed was picked for its first three faults | 822888be | a split, two liars who were named, a decree | 20,384 | 40 | progress, in the fourth round: a queue of nine jobs |
 
 Where the failure was traced it was K20. Each new committee fetches and restores the retired rows again, for each job, before it sums anything. In the soak the fetch alone took 6 to 10 s of an epoch of 20, for 52 tiny objects.
 The parts of `make check` were given longer epochs and less traffic after the first of these runs, while they were being written. That is a choice of workload, and no mend.
+In the last run neither half made a page of its summary in the seven minutes after the split. Some job was open at each look, and a page gives way for longer than those epochs. So the drivers' totals were not shown under faults.
 One node reached 814 MB, with four jobs that each restored 22,000 rows.
 
 ## Found by reading, and not run
@@ -62,7 +64,7 @@ All four have been mended since. Signatures now lapse in three days, which narro
 | Fragments of a draft, a replaced object or the other half's are deleted too soon | Any table of any partition keeps them, on a state with a mark, for a day |
 | Restored rows outlast their committee | The shelf drops them once that does not sit |
 | Liars make the boundary move back, and claim shares that only one honest member has | It takes 2t honest disks lost within one tenure, and an outage besides |
-| Bounds on `saved_at`, a sample, a stale phone and a new one, on rows whose shares are gone, with one member down and one emptied | All exact: `checks/tests/test_archive.py` |
+| Bounds on `saved_at`, a sample, a stale phone and a new one, on rows whose shares are gone, with one member down and one emptied | All exact: `checks/tests/test_archive.py`. Of 18 runs, one was stopped in its set-up after 200 s, where the others took 120 in all. Its folder was not kept, so why is not known |
 
 **The other defaults** were read, and not attacked by running.
 
