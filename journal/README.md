@@ -66,7 +66,7 @@ One file for each decision: the problem, the options that were tried, their numb
 - [Fixed effects whose levels stay secret](fixed-effects.md)
 - [Floods on a whole network](floods.md)
 - [Following the log](following-the-log.md)
-- [Forecasting risk](forecasting.md)
+- [Forecasting risk](forecasting.md), and [checking that forecast](checking-the-forecast.md)
 - [Founding on separate machines, and changing who takes part](founding-and-membership.md)
 - [Fuzzing the committee](fuzzing.md)
 - [Guarding the inside of a cell](disclosure.md)

@@ -1,7 +1,7 @@
 # Answers at once
 
 With editions of an hour, a fresh median waits 30 minutes on average for its edition, and up to 90. Its computing is a small part of that. So a standard question
-that must wait is first answered on the last common edition. [jobs.md](../docs/design/jobs.md#interim-answers) has the rules.
+that must wait is first answered on the last common edition. [jobs.md](../docs/reference/jobs.md#interim-answers) has the rules.
 
 ## Where the interim answer comes from
 

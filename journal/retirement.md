@@ -1,7 +1,7 @@
 # Retiring archived rows
 
 [Packs](packs.md) shrank old rows, but every seat still kept each upload's record, an entry in its index and a place in every handoff. Ten years would not fit, and packed rows counted
-towards a partition's bound. So a partition now has a boundary, before which a member keeps nothing but the key table. [The manual](../docs/design/retirement.md) has the rules.
+towards a partition's bound. So a partition now has a boundary, before which a member keeps nothing but the key table. [The manual](../docs/design/archive.md#retirement) has the rules.
 
 ## What stands for a retired batch
 

@@ -10,7 +10,7 @@ Every committee must work on the same jobs, and its members on the same chunks: 
 | members rank single chunks by a deadline | the fairest, but their rankings differ while results are in flight, and every job that has begun holds memory |
 | the log pre-empts jobs | the same memory, and overdue long jobs can take every place |
 | every node plans every open job, to learn its cost | hundreds of plans at each node, and no budget that the log could enforce |
-| **lanes by a weight that the analyst states and the home checks** | chosen; the only one built. [The rules](../docs/design/jobs.md#who-goes-first) |
+| **lanes by a weight that the analyst states and the home checks** | chosen; the only one built. [The rules](../docs/reference/jobs.md#who-goes-first) |
 
 ## A burst
 

@@ -1,4 +1,4 @@
-"""Whether jobs ran on editions as docs/design/jobs.md has them. The reference checks that only new drivers counted in each."""
+"""Whether jobs ran on editions as docs/reference/jobs.md has them. The reference checks that only new drivers counted in each."""
 
 from collections import defaultdict
 

@@ -27,7 +27,7 @@ The first three were each done on a real network, as D2 and D3, and the last as 
 ## What fixes have cost
 
 P9 and P3 are the brief's. Some words of P33, P35, P37 and P39 come from the documents, and describe the very rules by which an analyst [read trips](D1-editions.md).
-No system keeps both, so the charter chooses. With reviewers and a version gap, as by default, jobs run on [editions](../../docs/design/jobs.md#editions): P9 is kept, but for the known issues, and the words below are not.
+No system keeps both, so the charter chooses. With reviewers and a version gap, as by default, jobs run on [editions](../../docs/reference/jobs.md#editions): P9 is kept, but for the known issues, and the words below are not.
 That is [D14](D14-editions-break-four-promises.md). The entries stand as they were written, and all their other words hold under every charter.
 
 | Promise | The words that editions break | Why they cannot be kept with P9 | With editions | They hold with |

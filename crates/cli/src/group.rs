@@ -86,7 +86,7 @@ enum Act {
     /// Sign for letting each partition grow to so many rows, likewise. First see what `ledgerline plan` makes of that many trips
     RaiseBound { rows: u64, petition: PathBuf },
     /// Sign for keeping only so many of the latest rows indexed, over all partitions, likewise. Older ones are packed for good: read
-    /// docs/design/packs.md first
+    /// "Packs" in docs/design/derived.md first
     IndexedRows {
         /// A number, or `all` to pack no more
         #[arg(value_parser = rows_or_all)]

@@ -1,4 +1,4 @@
-//! The rates of pay for which a committee stores drivers' *running figures*. `docs/design/figures.md` says what those are.
+//! The rates of pay for which a committee stores drivers' *running figures*. `docs/design/derived.md` says what those are.
 //!
 //! Their order and their definitions give stored shares their meaning: add a rate, and change none.
 

@@ -1,4 +1,4 @@
-// The last edition's answer, while a question waits for the next: docs/design/jobs.md#interim-answers.
+// The last edition's answer, while a question waits for the next: docs/reference/jobs.md#interim-answers.
 
 import { useState } from "preact/hooks";
 import { answeredOn } from "../pool/interim.ts";
