@@ -56,7 +56,7 @@ One file for each decision: the problem, the options that were tried, their numb
 - [Quantiles above $100 an hour](high-quantiles.md): further tiers of digits, in place of plain bits
 - [Two counts in an element](paired-counts.md): two counts share one field element
 - [Keeping the rows in play between rounds](keeping-rows-in-play.md): a filter is worked out once for all rounds
-- [Windows of time](windows.md): what a bound on the date costs
+- [Windows of time](windows.md): a bound on the date takes fewer gates
 - [The general path](general-path.md): comparing, dividing and ranking what has no index
 - [Quotients, logarithms and their quantiles](ratios.md): cheaper division, for the median driver
 - [Timing comparisons and ratios](timing-comparisons.md): rows without stored columns are worked out in slices
