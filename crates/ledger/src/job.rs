@@ -1,5 +1,7 @@
 //! Jobs: their admission, their versions and their outcomes.
 
+mod finished;
+mod open;
 mod reading;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -9,6 +11,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::PublicKey;
 use ledgerline_query::{SmallCities, When};
 
+pub use self::finished::Finished;
+use self::finished::{Forgotten, REQUEST_LIFE_MS};
+use self::open::LEAST_RUN_MS;
+pub use self::open::{Job, Stage};
 use crate::archive::Restoring;
 use crate::contributors::{Contributor, Contributors};
 use crate::present::Present;
@@ -17,15 +23,12 @@ use crate::room::Tenant;
 use crate::sample::Reserve;
 use crate::small_cities::{SmallCityList, Weeks};
 use crate::study::UsedUp;
-use crate::sums::{LONGEST_TEST_MS, SumsTests, Testing};
+use crate::sums::{SumsTests, Testing};
 use crate::version::{Issue, Queue, Versions};
 use crate::{
-    Abort, Accounts, Approval, Declaration, Extent, Feature, Inability, JobId, JobRequest, Lane, Milestone, Moment,
-    Opening, Parameters, PartitionId, Position, Rejection, Seats, Signed, Version,
+    Abort, Accounts, Approval, Declaration, Extent, Feature, Inability, JobId, JobRequest, Milestone, Moment, Opening,
+    Parameters, PartitionId, Position, Rejection, Seats, Signed, Version,
 };
-
-/// How far a request's time may be from the log's. A job is remembered for as long, and so cannot be replayed.
-const REQUEST_LIFE_MS: u64 = 3_600_000;
 
 /// Finished jobs that are remembered however old they are. Earlier ones are only in the public history.
 const RECENT_JOBS: usize = 256;
@@ -38,10 +41,6 @@ const FINISHED_BYTES: usize = 128;
 /// No entry has room for more.
 const MAX_MILESTONE_BYTES: usize = 1 << 20;
 
-/// A job may run for this long, and for twice its charge besides. It is there to free a lane that nothing else would, so it is
-/// far beyond what a job needs: a median over 730,000 trips a partition is charged for two minutes.
-const LEAST_RUN_MS: u64 = 4 * 3_600_000;
-
 /// How long a home has to post what it opens, however near the job's deadline is.
 const OPENING_MS: u64 = 3_600_000;
 /// The same for one that is too few to open any more, and can only post what it already has.
@@ -49,163 +48,6 @@ const POSTING_MS: u64 = 30_000;
 
 /// How long a job waits for review and for a version, together, before the log refuses it.
 const LONGEST_HOLD_MS: u64 = 30 * 86_400_000;
-
-/// How far an open job has come.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum Stage {
-    /// Member groups must sign for it.
-    Held,
-    /// No version may be made for it yet.
-    Waiting,
-    /// Admitted at this version, but its [`Lane`] is full, it has yet to pass the sums test, or it is postponed.
-    Queued(Version),
-    /// Being worked on.
-    Running {
-        /// What it runs on.
-        version: Version,
-        /// Whose committee adds up the partitions' sums, and posts the outcome.
-        home: PartitionId,
-    },
-    /// It is a standing study that has been approved. Its [runs](crate::Series) are jobs of their own.
-    Standing,
-}
-
-impl Stage {
-    /// The job's version, once it is admitted.
-    pub fn version(self) -> Option<Version> {
-        match self {
-            Self::Held | Self::Waiting | Self::Standing => None,
-            Self::Queued(version) | Self::Running { version, .. } => Some(version),
-        }
-    }
-}
-
-/// A job that has no outcome yet.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Job {
-    /// Its name.
-    pub id: JobId,
-    /// Who asked.
-    pub analyst: PublicKey,
-    /// What was asked.
-    pub request: JobRequest,
-    /// The position of the request.
-    pub asked: Position,
-    /// Its index in the public history.
-    pub request_record: u64,
-    /// How far it has come.
-    pub stage: Stage,
-    /// How many of its rounds have a [`Milestone`].
-    pub milestones: u32,
-    /// The [`Milestone::progress`] of the last, from which that of the others follows.
-    pub progress: Arc<Vec<u8>>,
-    /// How many of its first rounds the home may [open](Opening).
-    pub openings: u32,
-    /// When the log will refuse it. The clock runs until it is admitted, and afresh once it or its test begins, so a queue costs it nothing.
-    pub deadline_ms: Option<u64>,
-    /// Whether this is only the sums test of another, which is queued.
-    pub is_test: bool,
-    /// Once it runs, the most that any partition can have had of its version, as the log knew then.
-    pub widest: Extent,
-    /// The member groups that have signed for it.
-    pub(crate) approvals: BTreeSet<PublicKey>,
-    pub(crate) testing: Testing,
-    /// Why it must stop, once the log has any round that is being opened. It then only waits for [`crate::Entry::Abort`].
-    pub(crate) aborted: Option<Abort>,
-    /// For a partition, a tenure and those of its committee who have given the job up.
-    pub(crate) unable: BTreeMap<PartitionId, (u64, Seats)>,
-    /// When it last began to run, or may again if it is postponed.
-    pub began_ms: u64,
-    pub(crate) charge_ms: u64,
-    pub(crate) tenant: Tenant,
-    /// Its bytes are in the section of rules 4.
-    #[borsh(skip)]
-    pub(crate) restoring: Restoring,
-}
-
-impl Job {
-    /// Where it queues.
-    pub fn lane(&self) -> Lane {
-        if self.archived_rows() > 0 { Lane::Archive } else { Lane::of(self.request.weight) }
-    }
-
-    /// The position with whose cities its reviewers read it. A revision has those of its study.
-    pub fn reviewed_at(&self) -> Position {
-        self.request.version.filter(|_| self.request.question.revision().is_some()).unwrap_or(self.asked)
-    }
-
-    /// Whether it is admitted, and may not begin until it has passed the sums test.
-    pub fn awaits_test(&self) -> bool {
-        matches!(self.testing, Testing::Due | Testing::Begun)
-    }
-
-    /// Those of some member groups that have signed for it.
-    pub fn approvers(&self, groups: &BTreeSet<PublicKey>) -> Vec<PublicKey> {
-        self.approvals.intersection(groups).copied().collect()
-    }
-
-    fn is_standard(&self) -> bool {
-        self.request.declaration.is_standard()
-    }
-
-    /// One that is falsely declared standard has had no review, and so must use nothing up.
-    fn is_a_study(&self) -> bool {
-        !self.is_standard() && self.request.question.is_study()
-    }
-
-    fn waits(&self) -> bool {
-        self.stage == Stage::Waiting && self.aborted.is_none()
-    }
-
-    fn admit(&mut self, version: Version) {
-        (self.stage, self.deadline_ms) = (Stage::Queued(version), None);
-        if self.request.declaration == Declaration::Sums && version.since.is_some() {
-            self.testing = Testing::Due;
-        }
-    }
-
-    fn begin(&mut self, time_ms: u64) {
-        self.began_ms = time_ms;
-        self.deadline_ms = Some(time_ms.saturating_add(self.longest_run_ms()));
-    }
-
-    /// That of its test, while it waits for one.
-    fn longest_run_ms(&self) -> u64 {
-        if self.testing == Testing::Begun { LONGEST_TEST_MS } else { LEAST_RUN_MS + 2 * self.charge_ms }
-    }
-
-    /// Whether somebody may know more of its answer than the log does.
-    pub fn is_being_opened(&self) -> bool {
-        self.openings > self.milestones
-    }
-
-    /// When it may run again, if it has failed while it was being opened.
-    pub fn postponed_until_ms(&self) -> Option<u64> {
-        (matches!(self.stage, Stage::Queued(_)) && self.is_being_opened()).then_some(self.began_ms)
-    }
-
-    /// Whether it waits for nothing but a place.
-    pub(crate) fn is_ready(&self, now_ms: u64) -> bool {
-        let is_new = matches!(self.stage, Stage::Queued(_)) && self.aborted.is_none() && !self.awaits_test();
-        self.postponed_until_ms().map_or(is_new, |until_ms| now_ms >= until_ms)
-    }
-
-    /// Why nobody works on it any more, if that is so.
-    pub(crate) fn stopped(&self) -> Option<Abort> {
-        self.aborted.filter(|_| !self.is_being_opened())
-    }
-
-    /// Why the log should refuse it now, if it should.
-    pub(crate) fn abort(&self, now: Moment) -> Option<Abort> {
-        let late = match self.stage {
-            Stage::Held => Abort::Unapproved,
-            Stage::Waiting => Abort::NoNewTrips,
-            Stage::Queued(_) | Stage::Running { .. } | Stage::Standing => Abort::Overdue,
-        };
-        self.stopped()
-            .or(self.deadline_ms.filter(|&deadline| now.time_ms >= deadline).map(|_| self.aborted.unwrap_or(late)))
-    }
-}
 
 /// Without any frame, since a run's is longer than its standing study's.
 fn question_bytes(request: &JobRequest) -> usize {
@@ -217,56 +59,6 @@ fn question_bytes(request: &JobRequest) -> usize {
 fn own_bytes(request: &JobRequest) -> usize {
     let carried = request.question.revision().and_then(|revision| borsh::object_length(revision).ok());
     question_bytes(request) - carried.unwrap_or(0)
-}
-
-/// A job that has its outcome, or was cancelled or aborted.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Finished {
-    /// Its name.
-    pub id: JobId,
-    /// The version that it was admitted at, if it was.
-    pub version: Option<Position>,
-    /// That version's [`Version::since`].
-    pub since: Option<Position>,
-    /// The index of its request in the public history.
-    pub request_record: u64,
-    /// That of its end.
-    pub record: u64,
-    made_ms: u64,
-    seen: Position,
-    tenant: Tenant,
-}
-
-impl Finished {
-    /// Who asked.
-    pub fn analyst(&self) -> PublicKey {
-        self.tenant.analyst
-    }
-
-    /// Whether its request could still be taken for a new one, at some date.
-    fn is_live(&self, unix_ms: u64) -> bool {
-        self.made_ms + REQUEST_LIFE_MS >= unix_ms
-    }
-}
-
-/// The latest date and position of any of one analyst's requests that the state has let go of.
-///
-/// None of those may count again when the council's clocks are put back. The date alone would then shut out new ones too, and the
-/// position alone would let its hasty jobs overtake a slow request.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-struct Forgotten {
-    made_ms: u64,
-    seen: Position,
-}
-
-impl Forgotten {
-    fn add(&mut self, job: &Finished) {
-        *self = Self { made_ms: self.made_ms.max(job.made_ms), seen: self.seen.max(job.seen) };
-    }
-
-    fn may_have(&self, request: &JobRequest) -> bool {
-        request.made_ms <= self.made_ms && request.seen <= self.seen
-    }
 }
 
 /// What a job that is [waiting](Stage::Waiting) waits for.
