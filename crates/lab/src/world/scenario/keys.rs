@@ -38,14 +38,13 @@ pub enum KeyStep {
     Check,
 }
 
-fn send(driver: usize, trips: usize, repeats: usize) -> [Step; 2] {
+pub(super) fn send(driver: usize, trips: usize, repeats: usize) -> [Step; 2] {
     [Step::Contribute { driver, trips, repeats }, Step::Settle]
 }
 
 impl Scenario {
-    /// Faults strike at one stage of archiving, amid jobs and contributions. Then archived drivers withdraw and send trips again, and
-    /// the partition may split.
-    pub(super) fn keys(liar: Option<Kind>, seats: usize, seed: u64, dice: &mut Dice) -> Self {
+    /// A small network with t liars, or else t members for faults to strike. Returns those, and any steps by which it grows and splits.
+    pub(super) fn to_archive(liar: Option<Kind>, seats: usize, dice: &mut Dice) -> (Self, Vec<usize>, Vec<Step>) {
         // Liars must have seats.
         let (founding_nodes, splits) = (if liar.is_some() { seats } else { seats + 2 }, dice.below(3) == 0);
         let nodes = if splits { 2 * seats + 2 } else { founding_nodes };
@@ -56,6 +55,14 @@ impl Scenario {
         if let Some(kind) = liar {
             scenario.liars.extend(victims.drain(..).map(|node| (node, kind)));
         }
+        let growth = (founding_nodes..nodes).map(Step::Start).chain(splits.then_some(Step::AwaitSplit(2)));
+        (scenario, victims, growth.collect())
+    }
+
+    /// Faults strike at one stage of archiving, amid jobs and contributions. Then archived drivers withdraw and send trips again, and
+    /// the partition may split.
+    pub(super) fn keys(liar: Option<Kind>, seats: usize, seed: u64, dice: &mut Dice) -> Self {
+        let (mut scenario, victims, growth) = Self::to_archive(liar, seats, dice);
         scenario.at(Duration::ZERO, (0..8).flat_map(|driver| send(driver, 7, 0)));
         scenario.at(Duration::ZERO, victims.iter().map(|&node| Step::BackUp(node)));
 
@@ -71,7 +78,7 @@ impl Scenario {
 
         let later = SECOND * 20;
         scenario.at(later, [Step::Settle, Step::Withdraw(0), Step::Withdraw(1), Step::Settle]);
-        scenario.at(later, (founding_nodes..nodes).map(Step::Start).chain(splits.then_some(Step::AwaitSplit(2))));
+        scenario.at(later, growth);
         scenario.at(later, [send(1, 30, 3), send(2, 30, 3)].into_iter().flatten());
         scenario.at(later, [Step::Keys(KeyStep::Check), Step::Ask(Query::Medians)]);
         scenario

@@ -6,7 +6,8 @@ use std::time::Duration;
 use ledgerline_ledger::{Derived, Kind as Holds};
 
 use super::derived::PARTITION_ROWS;
-use super::{Dice, HOME_LINE, KeyStep, SECOND, Scenario, Step, WIDE_LINE};
+use super::keys::send;
+use super::{Dice, KeyStep, SECOND, Scenario, Step, WIDE_LINE};
 use crate::corrupt::Kind;
 use crate::world::query::Query;
 
@@ -64,10 +65,6 @@ fn step(step: RetiringStep) -> Step {
     Step::Retiring(step)
 }
 
-fn send(driver: usize, trips: usize, repeats: usize) -> [Step; 2] {
-    [Step::Contribute { driver, trips, repeats }, Step::Settle]
-}
-
 fn all_of(kind: Holds) -> Range<u64> {
     Derived { kind, index: 0 }.number()..Derived { kind, index: u32::MAX }.number()
 }
@@ -76,16 +73,7 @@ impl Scenario {
     /// Faults strike at one stage of retirement, amid jobs and contributions. Then retired drivers send their trips again or withdraw,
     /// and the partition may split. In the end the disks must yield the trips of the receipts, once each, and no others.
     pub(super) fn retirement(liar: Option<Kind>, seats: usize, seed: u64, dice: &mut Dice) -> Self {
-        // Liars must have seats.
-        let (founding_nodes, splits) = (if liar.is_some() { seats } else { seats + 2 }, dice.below(3) == 0);
-        let nodes = if splits { 2 * seats + 2 } else { founding_nodes };
-        let (line, epoch) = dice.pick(&[(WIDE_LINE, SECOND * 45), (HOME_LINE, SECOND * 120)]);
-        let mut scenario =
-            Self { founding_nodes, partition_rows: PARTITION_ROWS, ..Self::calm(seats, vec![line; nodes], epoch) };
-        let mut victims = dice.some(seats / 3, founding_nodes);
-        if let Some(kind) = liar {
-            scenario.liars.extend(victims.drain(..).map(|node| (node, kind)));
-        }
+        let (mut scenario, victims, growth) = Self::to_archive(liar, seats, dice);
         scenario.archive_ten_drivers();
         scenario.at(Duration::ZERO, victims.iter().map(|&node| Step::BackUp(node)));
 
@@ -102,7 +90,7 @@ impl Scenario {
         let later = SECOND * 20;
         scenario.at(later, [Step::Settle, step(RetiringStep::Await(Retired::Destroyed))]);
         scenario.at(later, [Step::Withdraw(0), Step::Withdraw(1), Step::Settle, Step::Ask(dice.pick(&QUERIES))]);
-        scenario.at(later, (founding_nodes..nodes).map(Step::Start).chain(splits.then_some(Step::AwaitSplit(2))));
+        scenario.at(later, growth);
         scenario.at(later, [send(1, 30, 3), send(2, 30, 3), send(3, 30, 7)].into_iter().flatten());
         scenario.at(later, [step(RetiringStep::Check), Step::Keys(KeyStep::Check)]);
         scenario.at(later, [Step::Ask(Query::Medians), Step::Ask(dice.pick(&QUERIES))]);
