@@ -51,3 +51,19 @@ fn nor_can_any_of_an_earlier_releases_with_a_decree_or_without() {
         assert_eq!(idle_bytes(&old.network, &all.min_by_key(Vec::len).unwrap()), [0; 0], "{name}");
     }
 }
+
+mod open_bugs {
+    use super::*;
+
+    /// P42. The first three releases wrote their own formats, whatever the rules of the log.
+    #[test]
+    #[should_panic(expected = "a raised format is accepted")]
+    fn the_format_of_a_first_releases_exhibit_cannot_be_raised() {
+        let old = Recorded::unpack_under(Rules(1), "handoff");
+        let network = old.network.home().network().clone();
+        let mut bytes = std::fs::read(old.path(&old.told.answers[0].exhibit)).unwrap();
+        bytes["ledgerline exhibit ".len()] = b'5';
+        let verified = Exhibit::verify(&network, GroupKey(network.charter().council_key), &bytes);
+        assert!(verified.is_err(), "a raised format is accepted");
+    }
+}

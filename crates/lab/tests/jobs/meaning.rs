@@ -209,3 +209,15 @@ fn what_earlier_releases_gave_can_still_be_had_from_the_outputs() {
     let fit = finish(&trips(NO_TREATED_BEFORE), 2, &question, Plan::unchecked).unwrap();
     assert_eq!((coefficient(&fit, &designs()[0].1), fit.aliased), ("520".into(), vec!["citypune".to_owned()]));
 }
+
+mod open_bugs {
+    use super::*;
+
+    /// TC1. Nothing is left out here, but an empty cell looks like a thin one.
+    #[test]
+    #[should_panic(expected = "it is refused")]
+    fn a_term_that_an_empty_cell_confounds_is_only_aliased() {
+        let fit = alone(&trips([[4, 4], [4, 4], [0, 4]]), &designs()[0].0, None).expect("it is refused");
+        assert_eq!(fit.aliased, ["citypune"]);
+    }
+}

@@ -405,4 +405,13 @@ mod open_bugs {
         fs::remove_dir_all(machine.data("")).and_then(|()| fs::create_dir(machine.data(""))).unwrap();
         assert!(timeout(LOOK * 35, await_data(&machine.folder())).await.is_ok(), "it waits for a person");
     }
+
+    /// OP27. It looks just like a deletion, after which a node must start by itself.
+    #[tokio::test]
+    #[should_panic(expected = "it starts afresh")]
+    async fn a_node_whose_data_was_moved_away_whole_waits_for_its_disk() {
+        let (machine, _) = Machine::running().await;
+        let _put_back = machine.take(&[machine.data("")]);
+        assert!(machine.waits(), "it starts afresh");
+    }
 }
