@@ -9,6 +9,7 @@ from checker.audit import audit
 from checker.network import PATIENCE
 from checker.ordeal import cases
 from checker.ordeal.command import parser, staged
+from checker.ordeal.judge import in_effect
 from checker.ordeal.plants import PLANTS
 from checker.ordeal.questions import MEDIANS
 from checker.runs import RECORD
@@ -109,3 +110,11 @@ def test_an_interim_answer(entries, slip):
     slips = {"figure": {"rows": rows}, "job": {"job": "0" * 64}, "exclusions": {"excluded": []}}
     asked["lines"].insert(-1, (seen, done | {"event": "interim"} | slips.get(slip, {})))
     assert ("P57" in broken(entries)) == bool(slip)
+
+
+def test_revoking_a_driver_whose_withdrawal_is_in_effect_does_not_count_towards_ten():
+    first, second = ([{"driver": f"{wave}-{it}", "signers": 0} for it in range(10)] for wave in "ab")
+    withdrawn, other = ({"driver": name, "signers": 3} for name in ["a-0", "c"])
+    assert in_effect([*first, other, *second[:9]]).total() == 20
+    assert in_effect([*first, withdrawn, *second[:9]]).total() == 10
+    assert in_effect([*first, withdrawn, *second]).total() == 21

@@ -6,6 +6,7 @@ import math
 import re
 from collections import Counter, defaultdict
 from datetime import datetime
+from typing import Any
 
 from ..commands import flattened
 from ..memory import LIMIT_MB
@@ -35,6 +36,18 @@ def legible(event):
     """Sets apart, as `noise`, what a command printed that is not JSON."""
     lines = event.get("lines", [])
     return event | {"lines": [it for it in lines if "garbled" not in it], "noise": [it for it in lines if "garbled" in it]}
+
+
+def in_effect(exclusions: list[dict[str, Any]]) -> Counter[str]:
+    """By driver. They take effect ten drivers at a time, not counting one who is revoked once a withdrawal of theirs is in effect."""
+    settled: Counter[str] = Counter()
+    waiting = []
+    for exclusion in exclusions:
+        waiting.append(exclusion)
+        if len({it["driver"] for it in waiting if not (it["signers"] and settled[it["driver"]])}) >= ENOUGH:
+            settled.update(it["driver"] for it in waiting)
+            waiting = []
+    return settled
 
 
 class Judge:
@@ -122,12 +135,7 @@ class Judge:
 
     def eras(self, count):
         """How many of each driver's exclusions have taken effect once so many have been made."""
-        settled, waiting = Counter(), []
-        for it in self.made[:count]:
-            if len(set(waiting := [*waiting, it["driver"]])) >= ENOUGH:
-                settled.update(waiting)
-                waiting = []
-        return settled
+        return in_effect(self.made[:count])
 
     def live(self, version, excluded):
         """The uploads that a version has, by its own list."""
