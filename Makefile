@@ -183,10 +183,11 @@ check-planted:
 check-privacy:
 	cargo test --workspace --locked --test privacy -- --ignored
 
-# The other tests that are too slow for `make test`.
+# The other tests that are too slow for `make test`, and one that mounts file systems in a namespace of its own.
 check-slow:
 	cargo test --workspace --locked --no-fail-fast --test trials --test hostile --test history --test network --test world -- --ignored
 	ulimit -n 8192; cargo test --workspace --locked --test council -- --ignored --test-threads 1 --nocapture
+	unshare --map-root-user --mount cargo test --workspace --locked --lib -- --ignored storage::tests::
 
 # The narrow orders of events that once broke a promise. They need what the ordeals do.
 check-cases: release
