@@ -215,6 +215,7 @@ One file for each decision: the problem, the options that were tried, their numb
 - [The long checks of the first release](earlier-checks.md)
 - [The long checks of the second release](long-checks.md)
 - [The long checks of the third release](third-checks.md)
+- [The checks of the fourth release](fourth-checks.md): what failed and why, a second reading of changed tests, and the promises that got weaker
 - [Ideas for what was said to have no fix](ideas-for-the-impossible.md)
 - [Changes before the first release](changes-before-the-first-release.md)
 
