@@ -341,8 +341,10 @@ class Faults(Run):
             node.pid = None
         self.operate("recover", "local", "recover", self.network.home, timeout=PATIENCE)
         for node, pid in running.items():
-            node.pid = pid
-            if not node.is_alive():
+            # The watcher would take a replaced process for a death, and kill its successor.
+            if node.is_alive(pid):
+                node.pid = pid
+            else:
                 node.adopt()
             if not node.is_alive():
                 node.start()
