@@ -181,6 +181,8 @@ features! {
         Guesses,
         /// A job's home is in no handoff, if there is such a partition.
         SettledHomes,
+        /// Seat does not pass over a sitting committee that has only to catch up.
+        PatientSeats,
         /// Drivers' running figures are stored.
         Figures,
         /// A large partition keeps its summary unasked, and a draw erases only what that no longer counts.

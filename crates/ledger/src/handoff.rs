@@ -9,8 +9,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::{Committee, PublicKey};
 
 use crate::{
-    Attested, Custody, Extent, Feature, Moment, Network, Partition, PartitionId, Ranges, Rejection, Roster, Seats,
-    Statement,
+    Attested, Custody, Extent, Feature, Moment, Network, Partition, PartitionId, Ranges, Rejection, Roster, Rules,
+    Seats, Statement,
 };
 
 /// The steps of a handoff that follow its draw.
@@ -184,25 +184,37 @@ impl Partition {
 
     /// The committee whose members sign for a step, and the batches that each must hold.
     ///
-    /// Seat waits for the batches saved before the draw, so that jobs can go on meanwhile. If they cannot anyway, it waits
-    /// for nothing, and the new committee takes contributions while it gets the rest.
-    pub fn demands(&self, stride: Stride, roster: &Roster) -> Option<(&Custody, Ranges)> {
+    /// Seat waits for the batches saved before the draw, so that jobs can go on meanwhile. If they cannot anyway, nor soon,
+    /// it waits for nothing, and the new committee takes contributions while it gets the rest.
+    pub fn demands(&self, rules: Rules, stride: Stride, roster: &Roster) -> Option<(&Custody, Ranges)> {
         match stride {
             Stride::Seat => {
                 let bulk = Ranges::from(0..self.succession.bulk);
                 let working = self.holders_of_all(&bulk).among(roster.serving(&self.committee));
-                Some((
-                    self.incoming()?,
-                    if working.count() < self.committee.quorum() { Ranges::default() } else { bulk },
-                ))
+                let incoming = self.incoming()?;
+                let is_of_use = working.count() >= self.committee.quorum()
+                    || (rules.has(Feature::PatientSeats) && self.can_catch_up(&bulk, roster));
+                Some((incoming, if is_of_use { bulk } else { Ranges::default() }))
             }
             Stride::Release(_) => Some((&self.sitting, self.released_by(stride)?.may_have_had(self.extent.batches))),
         }
     }
 
+    /// Whether 2t+1 of the sitting committee have most of some batches, and the rest can be had. Top-ups then have it running jobs long
+    /// before the next could, and it gets none once it is unseated. If liars only claim as much, the handoff sticks and is drawn again.
+    fn can_catch_up(&self, batches: &Ranges, roster: &Roster) -> bool {
+        let (committee, all) = (&self.committee, self.retired.weigh(batches));
+        let has_most = |&seat: &usize| {
+            self.lacked(seat).is_some_and(|lacked| 2 * self.retired.weigh(&batches.without(&lacked)) > all)
+        };
+        self.succession.redraws == 0
+            && roster.serving(committee).without(self.resigned).iter().filter(has_most).count() >= committee.quorum()
+            && !self.scarce(committee.t() + 1, |it| roster.serving(it)).meets(batches)
+    }
+
     /// Whether the word of these holders is enough. Release waits for all n until a grace period has passed.
     pub fn suffice(&self, network: &Network, roster: &Roster, stride: Stride, signers: Seats, now: Moment) -> bool {
-        let Some((custody, batches)) = self.demands(stride, roster) else { return false };
+        let Some((custody, batches)) = self.demands(network.rules, stride, roster) else { return false };
         let (committee, holders) = (&custody.committee, custody.holders_of_all(&batches).among(signers));
         let overdue = now.time_ms >= self.succession.stocked_ms.saturating_add(network.parameters().grace_ms);
         holders.among(roster.serving(committee)).count() >= committee.quorum()
@@ -237,8 +249,10 @@ impl Partition {
         attested: &Attested<Handover>,
     ) -> Result<(), Rejection> {
         let Handover { tenure, stride, made_ms, lower, .. } = attested.statement;
-        let (custody, _) =
-            self.demands(stride, roster).filter(|it| it.0.tenure == tenure).ok_or(Rejection::Outdated)?;
+        let (custody, _) = self
+            .demands(network.rules, stride, roster)
+            .filter(|it| it.0.tenure == tenure)
+            .ok_or(Rejection::Outdated)?;
         let signers = attested.verify(network, &custody.committee, custody.committee.quorum())?;
         if now.time_ms > made_ms.saturating_add(Handover::life_ms(network)) || lower.batches != self.uncounted() {
             return Err(Rejection::Outdated);

@@ -73,7 +73,10 @@ fn a_dropped_committee_is_taken_back_once_by_the_old_councils_word_and_only_if_h
     assert_eq!(log.apply(&genuine[0]), Err(Rejection::Repeated));
     let [found] = Vec::from_iter(log.first().outgoing())[..] else { panic!("there is not one outgoing committee") };
     assert_eq!((&found.committee, found.origin.map(|it| it.tenure)), (&heir.committee, Some(heir.tenure)));
-    assert_eq!(log.first().demands(Stride::Release(found.tenure), log.state.roster()).unwrap().1, (0..1).into());
+    assert_eq!(
+        log.first().demands(log.state.rules(), Stride::Release(found.tenure), log.state.roster()).unwrap().1,
+        (0..1).into()
+    );
 }
 
 #[test]
@@ -159,7 +162,8 @@ fn a_committee_that_was_incoming_at_a_decree_is_not_let_go_for_having_nothing() 
     log.chime().unwrap();
     log.registration_of(0..8, &[incoming.committee.members[0].id]);
     assert_ne!(log.first().incoming().unwrap().tenure, incoming.tenure);
-    let demanded = log.first().demands(Stride::Release(incoming.tenure), log.state.roster()).map(|it| it.1);
+    let demanded =
+        log.first().demands(log.state.rules(), Stride::Release(incoming.tenure), log.state.roster()).map(|it| it.1);
     assert_eq!(demanded, Some((0..1).into()));
 }
 

@@ -54,7 +54,8 @@ impl Repairer {
         (!partition.row_groups().is_empty() || has_pages || partition.archive().has_begun()).then_some(())?;
         let is_free = match partition.incoming() {
             Some(incoming) if incoming.tenure == own.tenure => {
-                let (_, bulk) = partition.demands(Stride::Seat, roster).filter(|it| !it.1.is_empty())?;
+                let (_, bulk) =
+                    partition.demands(current.state.rules(), Stride::Seat, roster).filter(|it| !it.1.is_empty())?;
                 own.holders_of_all(&bulk).contains(me)
             }
             Some(_) => false,

@@ -57,9 +57,15 @@ fn for_rounds(epoch: Duration, run: Duration, logged: u32) -> Duration {
 
 /// Whether a partition's handoff can wait, because its sitting committee lacks at most a third of the members that it could lose.
 fn is_routine(partition: &Partition, current: &Snapshot) -> bool {
-    let (committee, roster) = (&partition.committee, current.state.roster());
-    roster.serving(committee).count() + committee.t() / 3 >= committee.n()
-        && partition.demands(Stride::Seat, roster).is_some_and(|(_, bulk)| !bulk.is_empty())
+    let committee = &partition.committee;
+    current.state.roster().serving(committee).count() + committee.t() / 3 >= committee.n()
+        && is_of_use(partition, current)
+}
+
+/// Whether a partition's sitting committee can run jobs during its handoff.
+fn is_of_use(partition: &Partition, current: &Snapshot) -> bool {
+    let demands = partition.demands(current.state.rules(), Stride::Seat, current.state.roster());
+    demands.is_some_and(|(_, bulk)| !bulk.is_empty())
 }
 
 /// Whether every committee has enough members away to pledge themselves to a decree that knows nothing of these blocks, and some trips
@@ -158,7 +164,8 @@ impl Repairer {
         let (network, roster) = (self.seat.node.network(), current.state.roster());
         let releases = partition.outgoing().map(|old| Stride::Release(old.tenure));
         releases.chain([Stride::Seat]).find_map(|stride| {
-            let (signers, batches) = partition.demands(stride, roster).filter(|it| it.0.tenure == own.tenure)?;
+            let (signers, batches) =
+                partition.demands(current.state.rules(), stride, roster).filter(|it| it.0.tenure == own.tenure)?;
             let ready = signers.holders_of_all(&batches);
             let due = ready.contains(self.seat.place)
                 && partition.suffice(network, roster, stride, ready, current.tip.moment);
@@ -188,7 +195,7 @@ impl Repairer {
         _ = timeout(patience, node.replica().until(are_over)).await;
         let is_short = |current: &Arc<Snapshot>| {
             let (partition, own) = custody_of(&self.seat, current)?;
-            (!is_routine(partition, current) || own.unshared().iter().nth(TAIL).is_none()).then_some(())
+            (!is_of_use(partition, current) || own.unshared().iter().nth(TAIL).is_none()).then_some(())
         };
         _ = timeout(Duration::from_millis(node.network().parameters().grace_ms), node.replica().until(is_short)).await;
     }
@@ -245,7 +252,7 @@ impl Repairer {
         let (node, current) = (&self.seat.node, self.seat.node.replica().until(reached).await);
         self.seat.reach(&current).await;
         let (partition, _) = custody_of(&self.seat, &current).filter(|it| self.lower(it.0) == handover.lower)?;
-        let (signers, batches) = partition.demands(handover.stride, current.state.roster())?;
+        let (signers, batches) = partition.demands(current.state.rules(), handover.stride, current.state.roster())?;
         let holds = signers.tenure == handover.tenure && unlisted(&self.seat, &batches).await?.is_empty();
         let holds = holds && (handover.stride == Stride::Seat || !self.awaits_top_up(&current, signers, &batches));
         match handover.stride {

@@ -60,7 +60,7 @@ impl Model {
             }
             85..95 => {
                 let stride = self.pick([Stride::Seat, Stride::Release(from.tenure)])?;
-                let signers = it.demands(stride, state.roster())?.0.tenure;
+                let signers = it.demands(state.rules(), stride, state.roster())?.0.tenure;
                 self.seen
                     .extend(it.awaits_derived(state.rules(), stride, state.roster(), self.log.now).then_some("a wait"));
                 _ = self.log.apply(&self.log.handover_in(id, signers, stride, ALL));

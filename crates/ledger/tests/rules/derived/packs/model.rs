@@ -109,7 +109,7 @@ impl Model {
     }
 
     fn handing_over(&self, it: &Partition, stride: Stride) -> Option<Entry> {
-        let (signers, batches) = it.demands(stride, self.log.state.roster())?;
+        let (signers, batches) = it.demands(self.log.state.rules(), stride, self.log.state.roster())?;
         let has = |number| self.held(it, signers.tenure, number) == Some(Held::ByAll);
         it.retired
             .stored_for(&batches.without(&it.lost))
