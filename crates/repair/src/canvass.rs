@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use ledgerline_committee::{Committee, Signature};
+use ledgerline_committee::{Class, Committee, Signature};
 use ledgerline_ledger::{Attested, Seats, Statement};
 use ledgerline_messages::wire::Call;
 use ledgerline_seat::Seat;
@@ -42,12 +42,18 @@ pub struct Canvass {
     /// For every wait that bytes on their way can lengthen.
     pub timing: Timing,
     /// Who answered probes and yet did not sign for the last repair session that it led, and when they last had a fair wait.
-    idlers: Mutex<Option<(Seats, Instant)>>,
+    idlers: Arc<Mutex<Option<(Seats, Instant)>>>,
 }
 
 impl Canvass {
     pub fn new(seat: Arc<Seat>, detector: Arc<Detector>, timing: Timing) -> Arc<Self> {
-        Arc::new(Self { seat, detector, timing, idlers: Mutex::default() })
+        Arc::new(Self { seat, detector, timing, idlers: Arc::default() })
+    }
+
+    /// The same, but its waits go by the lag of another class.
+    pub fn of_class(&self, class: Class) -> Self {
+        let (seat, detector, idlers) = (self.seat.clone(), self.detector.clone(), self.idlers.clone());
+        Self { seat, detector, timing: self.timing.of_class(class), idlers }
     }
 
     pub fn idlers(&self) -> Seats {

@@ -96,6 +96,7 @@ impl Lags {
 }
 
 /// Waits that stretch with the lags of some nodes' links.
+#[derive(Clone)]
 pub struct Timing {
     lags: Arc<Lags>,
     scope: Scope,
@@ -104,6 +105,7 @@ pub struct Timing {
 }
 
 /// Whose links count.
+#[derive(Clone)]
 pub enum Scope {
     /// Those of these committees' members.
     Committees(Vec<Committee>),
@@ -112,6 +114,12 @@ pub enum Scope {
 }
 
 impl Timing {
+    /// The same for the bytes of another class.
+    #[must_use]
+    pub fn of_class(&self, class: Class) -> Self {
+        Self { class, ..self.clone() }
+    }
+
     /// How many times its base a wait takes at present.
     pub fn stretch(&self) -> f64 {
         (LAGS * self.lag()).div_duration_f64(self.step).max(1.0)

@@ -170,7 +170,7 @@ impl Repairer {
         let (node, mut awaited) = (&self.seat.node, Seats::default());
         let mut wanted = wants(&node.replica().current())?;
         loop {
-            let (began, stretch) = (Instant::now(), self.canvass.timing.stretch());
+            let (began, stretch) = (Instant::now(), self.canvass_for(&wanted).timing.stretch());
             let occasion = occasion(&self.seat, self.seat.can_remake(&wanted));
             let turn = TURN * self.turn_among(self.lacking(&wanted)?.0, &occasion);
             let pause = if awaited.is_empty() { turn } else { (TURN + turn).mul_f64(stretch) };
@@ -207,7 +207,8 @@ impl Repairer {
         let (lacking, previous) = self.lacking(batches)?;
         let (partition, tenure) = (seat.tenure.partition, seat.tenure.number);
         let claim = Claim { partition, tenure, is_derived: self.seat.can_remake(batches), previous };
-        let stands = |claimed| self.canvass.timing.is_running(claimed, COURTESY);
+        let timing = &self.canvass_for(batches).timing;
+        let stands = |claimed| timing.is_running(claimed, COURTESY);
         let (asked, _asking) = (Instant::now(), self.floor(batches).asking.clone());
         let claimants = self.floor(batches).claimants(stands);
         let fellows =
@@ -217,7 +218,7 @@ impl Repairer {
                 self.floor(batches).note_answer(fellow, asked, consents);
             }
         };
-        self.canvass.timing.timeout(READYING, join_all(fellows.among(self.present()).iter().map(ask))).await;
+        timing.timeout(READYING, join_all(fellows.among(self.present()).iter().map(ask))).await;
         let (present, mut floor) = (self.present(), self.floor_of(claim.is_derived));
         let rivals = floor.claimants(stands).among(present);
         Some(if rivals.is_empty() { Ok(Lead::new(self, &mut floor, claim.is_derived)) } else { Err(rivals) })

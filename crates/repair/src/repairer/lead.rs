@@ -251,9 +251,8 @@ impl Repairer {
 
     /// Leads a repair pipeline for as long as any of the `needy` lacks any of its batches.
     async fn lead(&self, route: &Route, needy: Seats, sponsor: Option<u8>, failures: u32) -> Result<(), Setback> {
-        let (RepairSession { partition, from, to, rescue, .. }, mut batches) =
-            (route.repair_sessions[0].clone(), Ranges::default());
-        route.repair_sessions.iter().for_each(|repair_session| batches.add(&repair_session.batches));
+        let RepairSession { partition, from, to, rescue, .. } = route.repair_sessions[0];
+        let batches = route.batches();
         let is_needless = |current: &Snapshot| {
             self.receiving(current).is_none_or(|own| needy.without(own.holders_of_all(&batches)).is_empty())
         };

@@ -25,6 +25,8 @@ mod window;
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
+use ledgerline_committee::Class;
+use ledgerline_ledger::{Load, Ranges};
 use ledgerline_seat::Seat;
 use ledgerline_tasks::Tasks;
 use ledgerline_tasks::spill::SpillStore;
@@ -33,9 +35,11 @@ use tokio::time::Instant;
 
 use self::floor::Floor;
 use self::lead::Leading;
+use self::payload::PART;
 use self::serve::Serving;
 use self::succession::ReadBack;
 use crate::canvass::Canvass;
+use crate::custody_of;
 
 /// How long one part may take at first. Each failure adds as much again.
 const ATTEMPTS: Duration = Duration::from_secs(30);
@@ -44,6 +48,8 @@ pub(crate) struct Repairer {
     seat: Arc<Seat>,
     tasks: Arc<Tasks>,
     canvass: Arc<Canvass>,
+    /// For [urgent](Self::is_urgent) top-ups.
+    urgent_canvass: Canvass,
     serving: Serving,
     /// For the parts of all the node's repair sessions.
     spill_store: Arc<SpillStore>,
@@ -74,6 +80,7 @@ impl Repairer {
         Arc::new(Self {
             seat,
             tasks,
+            urgent_canvass: canvass.of_class(Class::Rescue),
             canvass,
             serving,
             spill_store,
@@ -105,6 +112,21 @@ impl Repairer {
             self.tell_of_headway(),
             self.hand_over()
         );
+    }
+
+    /// Whether some batches are a small top-up of the sitting committee. Members miss new batches all the time, and jobs need holders of
+    /// all. So that goes as a rescue does, and has neither the queues of a handoff nor the waits that those stretch.
+    fn is_urgent(&self, to: u64, batches: &Ranges) -> bool {
+        let current = self.seat.node.replica().current();
+        custody_of(&self.seat, &current).is_some_and(|(partition, _)| partition.tenure == to)
+            && !self.seat.can_remake(batches)
+            && batches.count() <= Load::MAX_BATCHES
+            && self.seat.stored_len(batches) <= PART
+    }
+
+    /// How this member calls its fellows about some batches that their committee lacks.
+    fn canvass_for(&self, batches: &Ranges) -> &Canvass {
+        if self.is_urgent(self.seat.tenure.number, batches) { &self.urgent_canvass } else { &self.canvass }
     }
 
     /// How many parts of saved batches have reached the seat.

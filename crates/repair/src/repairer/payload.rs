@@ -18,9 +18,6 @@ use ledgerline_tasks::spill::{SpillStore, Stowed};
 pub const PART: usize = 1 << 18;
 /// The most elements in a repair session of more than one batch. It is read from the disk, and written, in one go.
 pub const LOAD: usize = 4 * PART;
-/// A top-up of no more elements goes as a rescue does. Members miss new batches all the time, and jobs need holders of all, so it must not
-/// have the queues and the timeouts of a handoff.
-pub const SMALL_TOP_UP: usize = PART / 4;
 
 /// How some batches travel. A member has them as the store does: all their trips, column after column, then all their
 /// headers likewise, and then their keys.
@@ -198,7 +195,7 @@ pub(super) struct Carry {
     pub(crate) rotation: usize,
     /// Whether the leader has had no cause to doubt anybody.
     pub(crate) is_hopeful: bool,
-    /// Whether it is all of a [small top-up](SMALL_TOP_UP).
+    /// Whether it is of an [urgent](super::Repairer::is_urgent) top-up.
     pub(crate) is_urgent: bool,
     /// A sender's shares, with the hash of their sharings' names.
     pub(crate) held: Option<(Digest, Stowed<Shares>)>,

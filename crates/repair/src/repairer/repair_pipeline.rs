@@ -16,7 +16,7 @@ use super::Repairer;
 use super::payload::{fewest_senders, load};
 use super::route::Route;
 use super::window::Window;
-use crate::canvass::Audience;
+use crate::canvass::{Audience, Canvass};
 use crate::{READYING, custody_of, lock};
 
 /// How long a load waits for others to share its entry in the log. It is about the most work that a leader's death can waste.
@@ -51,6 +51,7 @@ type Delivered = (Load, Seats);
 /// A leader's repair sessions along one route.
 pub struct RepairPipeline<'a> {
     repairer: &'a Repairer,
+    canvass: &'a Canvass,
     route: &'a Route,
     sponsor: Option<u8>,
     /// How long one part may take.
@@ -60,12 +61,13 @@ pub struct RepairPipeline<'a> {
 
 impl<'a> RepairPipeline<'a> {
     pub(crate) fn new(repairer: &'a Repairer, route: &'a Route, sponsor: Option<u8>, patience: Duration) -> Self {
-        Self { repairer, route, sponsor, patience, window: Window::default() }
+        let canvass = repairer.canvass_for(&route.batches());
+        Self { repairer, canvass, route, sponsor, patience, window: Window::default() }
     }
 
     /// Starts repair session after repair session, until they go wrong or another repair pipeline overtakes it. It is a success if the log takes any.
     pub(crate) async fn run(&self) -> Result<(), Setback> {
-        let expected = self.route.receivers.without(self.repairer.canvass.idlers());
+        let expected = self.route.receivers.without(self.canvass.idlers());
         let mut waiting = &self.route.repair_sessions[..];
         let mut free = Vec::from_iter((0..RepairSession::LANES as u8).rev());
         let (mut carrying, mut logging) = (FuturesUnordered::new(), FuturesUnordered::new());
@@ -230,20 +232,17 @@ impl<'a> RepairPipeline<'a> {
         let (senders, receivers) = self.convene(repair_session, part, senders, receivers).await?;
         tracing::debug!(repair_session.to, repair_session.lane, part, ?receivers, "coordinating a part");
         let (began, found_out) = (Instant::now(), lock(&repairer.leading).withholders());
-        let coordinated = repairer
-            .canvass
-            .timing
-            .timeout(self.patience, self.coordinate(repair_session, part, senders, receivers))
-            .await;
+        let coordinated =
+            self.canvass.timing.timeout(self.patience, self.coordinate(repair_session, part, senders, receivers)).await;
         let (name, roll, mut aftermath) = coordinated.ok_or(Setback::Slow)??;
         let (took, adopt) = (began.elapsed(), Adopt { repair_session: repair_session.clone(), part, name });
         slot.leave(took);
         // Nobody waits for a member outside the crew, so a dealer can hold it up without holding up the attempt.
         let settled = async { _ = aftermath.wait_for(Option::is_some).await };
         // One that did not answer the roll call is owed nothing, and has nothing coming.
-        let mut audience = repairer.canvass.fellows(receivers);
+        let mut audience = self.canvass.fellows(receivers);
         audience.spare = receivers.without(roll.without(audience.spare));
-        let adopters = repairer.canvass.poll_until(audience, adopt, 3 * self.patience, settled).await;
+        let adopters = self.canvass.poll_until(audience, adopt, 3 * self.patience, settled).await;
         let debts = aftermath.borrow().clone().unwrap_or_default();
         let mut leading = lock(&repairer.leading);
         // A dealer that was in the plan though it had been found out cannot be done without, and must stop nothing.
@@ -279,11 +278,11 @@ impl<'a> RepairPipeline<'a> {
         let senders = Audience { committee: &source.committee, seats: senders, spare, needed };
         let join = |sending| Join { repair_session: repair_session.clone(), part, sending };
         // One that missed a probe may only be on a slow line. Unless it is called, it leads for the same batches.
-        let mut fellows = repairer.canvass.fellows((0..repairer.seat.committee.n()).collect());
+        let mut fellows = self.canvass.fellows((0..repairer.seat.committee.n()).collect());
         fellows.spare = fellows.seats.without(receivers.among(self.route.receivers).without(fellows.spare));
         let (senders, receivers) = tokio::join!(
-            repairer.canvass.poll(senders, join(true), READYING),
-            repairer.canvass.poll(fellows, join(false), READYING)
+            self.canvass.poll(senders, join(true), READYING),
+            self.canvass.poll(fellows, join(false), READYING)
         );
         self.check_attendance(repair_session, senders, receivers).map(|()| (senders, receivers))
     }
@@ -363,7 +362,7 @@ impl<'a> RepairPipeline<'a> {
             if !repairer.has_room(self.sponsor, &batches) {
                 return Err(Setback::Crowded);
             }
-            let attested = repairer.canvass.attest(signers, statement, |resharing| Countersign { resharing }).await;
+            let attested = self.canvass.attest(signers, statement, |resharing| Countersign { resharing }).await;
             signers = signers_of(&attested);
             if signers.count() < repairer.seat.committee.quorum() {
                 return Err(Setback::Receivers);
@@ -371,7 +370,7 @@ impl<'a> RepairPipeline<'a> {
             let (current, passed_over) = (repairer.seat.node.replica().current(), attested.statement.passed_over);
             let (_, own) = custody_of(&repairer.seat, &current).ok_or(Setback::Overtaken)?;
             let left_out = own.holders_of_any(&own.sponsored(self.sponsor, &batches)).without(signers);
-            repairer.canvass.note_idlers(self.route.receivers.without(signers));
+            self.canvass.note_idlers(self.route.receivers.without(signers));
             if self.sponsor.is_some_and(|seat| !signers.contains(seat.into())) {
                 return Err(Setback::Receivers);
             } else if left_out.without(passed_over).is_empty() {

@@ -25,6 +25,15 @@ pub struct Route {
     pub(crate) onward: Vec<Leg>,
 }
 
+impl Route {
+    /// Those of all its repair sessions.
+    pub(crate) fn batches(&self) -> Ranges {
+        let mut batches = Ranges::default();
+        self.repair_sessions.iter().for_each(|repair_session| batches.add(&repair_session.batches));
+        batches
+    }
+}
+
 /// Some members of one committee, and the sharing that they have of each of some batches.
 pub struct Leg {
     pub(crate) from: u64,

@@ -20,7 +20,7 @@ use super::Repairer;
 use super::jigsaw::Jigsaw;
 use super::lead::Plea;
 use super::parts::Parts;
-use super::payload::{Carry, PART, Payload, SMALL_TOP_UP, load};
+use super::payload::{Carry, PART, Payload, load};
 use super::rate_limit::RateLimit;
 use super::receive_slot::{Arrival, Fetched, ReceiveSlot, Receiving};
 use super::unpacking::{NewKey, Reseal};
@@ -162,7 +162,7 @@ impl Repairer {
             leader: seat,
             rotation: (repair_session.nonce as usize).wrapping_add(part),
             is_hopeful: repair_session.is_hopeful,
-            is_urgent: repair_session.from == repair_session.to && payload.elements() <= SMALL_TOP_UP,
+            is_urgent: self.is_urgent(repair_session.to, &repair_session.batches),
             held: None,
             spill_store: self.spill_store.clone(),
         };
