@@ -29,6 +29,8 @@ const USUAL_LAG: Duration = Duration::from_secs(3);
 const SILENCE: Duration = Duration::from_secs(5);
 /// How long a node may take when only a message depends on it.
 const GLANCE: Duration = Duration::from_millis(500);
+/// How long it may take when the message would blame its partition. A busy client needs much of that to dial it.
+const DIALLING: Duration = Duration::from_secs(2);
 /// How long an idle council has to show that it still makes blocks.
 const WAKING: Duration = Duration::from_secs(2);
 /// How many partitions are probed together. A client that dials a whole network at once is too slow to hear its answers.
@@ -143,25 +145,22 @@ impl Client {
         {
             return Holdup::Held(reason);
         }
-        let short = current.state.partitions().map(async |partition| {
-            let healths = join_all(partition.committee.members.iter().map(|it| self.probe(it.id, GLANCE))).await;
-            let (answering, needed) = (healths.iter().flatten().count(), partition.committee.quorum());
-            let keeps_up = |&seat: &usize| healths[seat].is_some_and(|health| is_fresh(health.tip));
-            // A committee that has just taken its seat gets its last batches in a moment. Only a running job waits for that.
-            let is_queued = job.and_then(|job| jobs.get(&job)).is_some_and(|job| matches!(job.stage, Stage::Queued(_)));
-            let is_hindered = !is_queued || !partition.in_doubt(current.state.roster()).is_empty();
-            let rescue = job.and(Backlog::of(partition)).filter(|_| is_hindered).map(Holdup::Rescue);
-            let given = Ranges::from(0..partition.extent.batches).without(partition.unshared());
-            let (holders, partition) = (partition.holders_of_all(&given), partition.id);
-            let holding = holders.iter().filter(|&seat| healths[seat].is_some()).count();
-            let abreast = holders.iter().filter(keeps_up).count();
-            (answering < needed)
-                .then_some(Holdup::Quorum { partition, answering, needed })
-                .or(rescue)
-                .or((holding < needed).then_some(Holdup::Holders { partition, holding, needed }))
-                .or((abreast < needed).then_some(Holdup::Behind { partition, abreast, needed }))
-        });
-        let otherwise = match job.and_then(|job| jobs.get(&job)) {
+        let is_queued = job.and_then(|job| jobs.get(&job)).is_some_and(|job| matches!(job.stage, Stage::Queued(_)));
+        for partitions in Vec::from_iter(current.state.partitions()).chunks(AT_ONCE) {
+            let short = partitions.iter().map(async |partition| {
+                // A committee that has just taken its seat gets its last batches in a moment. Only a running job waits for that.
+                let is_hindered = !is_queued || !partition.in_doubt(current.state.roster()).is_empty();
+                let rescue = job.and(Backlog::of(partition)).filter(|_| is_hindered).map(Holdup::Rescue);
+                match self.lacks_members(partition).await {
+                    quorum @ Some(Holdup::Quorum { .. }) => quorum,
+                    other => rescue.or(other),
+                }
+            });
+            if let Some(holdup) = join_all(short).await.into_iter().flatten().next() {
+                return holdup;
+            }
+        }
+        match job.and_then(|job| jobs.get(&job)) {
             Some(job) if job.postponed_until_ms().is_some() => Holdup::Postponed,
             Some(job) if job.awaits_test() => Holdup::Test,
             Some(job) if matches!(job.stage, Stage::Queued(_)) => Holdup::Queue,
@@ -172,8 +171,31 @@ impl Client {
                 rescue.or(in_doubt.map(|it| Holdup::InDoubt(it.id))).unwrap_or(Holdup::Working)
             }
             Some(_) => Holdup::Working,
-        };
-        join_all(short).await.into_iter().flatten().next().unwrap_or(otherwise)
+        }
+    }
+
+    /// Probes a sitting committee until 2t+1 members have shown that they could work, or else says what they are short of.
+    async fn lacks_members(&self, partition: &Partition) -> Option<Holdup> {
+        let given = Ranges::from(0..partition.extent.batches).without(partition.unshared());
+        let (holders, needed) = (partition.holders_of_all(&given), partition.committee.quorum());
+        let members = partition.committee.members.iter().enumerate();
+        let mut probes =
+            FuturesUnordered::from_iter(members.map(async |(seat, it)| (seat, self.probe(it.id, DIALLING).await)));
+        let (partition, mut answering, mut holding, mut abreast) = (partition.id, 0, 0, 0);
+        while abreast < needed {
+            match probes.next().await {
+                Some((seat, Some(health))) => {
+                    answering += 1;
+                    holding += usize::from(holders.contains(seat));
+                    abreast += usize::from(holders.contains(seat) && is_fresh(health.tip));
+                }
+                Some((_, None)) => {}
+                None if answering < needed => return Some(Holdup::Quorum { partition, answering, needed }),
+                None if holding < needed => return Some(Holdup::Holders { partition, holding, needed }),
+                None => return Some(Holdup::Behind { partition, abreast, needed }),
+            }
+        }
+        None
     }
 
     /// Asks a few nodes whether they run a release that this one cannot talk to.
