@@ -199,6 +199,16 @@ impl Clients {
         });
     }
 
+    pub fn demand_no_blame(&self) {
+        let (record, analyst) = (self.record.clone(), self.analyst.clone());
+        kernel::spawn(analyst.machine, async move {
+            let holdup = analyst.parts().0.holdup(None).await;
+            if !matches!(holdup, Holdup::Working) {
+                lock(&record).blames.push(holdup.to_string());
+            }
+        });
+    }
+
     pub fn demand_reason(&self) {
         let (record, analyst) = (self.record.clone(), self.analyst.clone());
         kernel::spawn(analyst.machine, async move {

@@ -5,6 +5,14 @@ use std::time::Duration;
 use super::{Dice, HOME_LINE, Query, SECOND, Scenario, Step, WIDE_LINE};
 
 impl Scenario {
+    pub(super) fn far_client() -> Self {
+        let mut scenario = Self::calm(4, vec![(SECOND * 6 / 10, 50); 4], SECOND * 3600);
+        scenario.load(1, 5);
+        scenario.at(SECOND * 10, [Step::AwaitHonestHolders, Step::DemandNoBlame]);
+        scenario.at(SECOND * 40, [Step::Settle]);
+        scenario
+    }
+
     /// All nodes are on the council, and their lines are narrowed once every member holds the trips.
     fn stocked(seats: usize, nodes: usize, epoch: Duration, trips: usize, kbit_s: u64) -> Self {
         let mut scenario = Self { council: nodes, ..Self::calm(seats, vec![(HOME_LINE.0, WIDE_LINE.1); nodes], epoch) };

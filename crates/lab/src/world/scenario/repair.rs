@@ -52,6 +52,41 @@ impl Scenario {
         scenario
     }
 
+    pub(super) fn top_ups_amid_jobs(seats: usize, trips: usize, kbit_s: u64) -> Self {
+        let mut scenario = Self::calm(seats, vec![HOME_LINE; seats + 1], SECOND * 3600);
+        scenario.load(trips.div_ceil(TRIPS_EACH), TRIPS_EACH);
+        let loss = [Step::AwaitHonestHolders, Step::NarrowNodes(kbit_s), Step::Decimate(1), Step::AwaitDraw];
+        scenario.at(SECOND * 20, loss.into_iter().chain((0..6).map(|_| Step::Ask(Query::FilteredMedian))));
+        for turn in 0..2 * seats {
+            let member = turn % seats..turn % seats + 1;
+            let miss = [
+                Step::FirstMembers(member.clone(), |node| Step::Pause(node, true)),
+                Step::Contribute { driver: 1000 + turn, trips: 12, repeats: 0 },
+                Step::AwaitReceipt,
+                Step::FirstMembers(member, |node| Step::Pause(node, false)),
+            ];
+            scenario.at(SECOND * (80 + 3 * turn as u32), miss);
+        }
+        let end = [Step::Phase("top-up"), Step::AwaitTopUp, Step::Phase("rest"), Step::NarrowNodes(1_000_000)];
+        scenario.at(SECOND * (80 + 6 * seats as u32), end);
+        scenario
+    }
+
+    /// At the draw, t members lack one batch of many, so that no job can run.
+    pub(super) fn loss_amid_top_up(seats: usize, trips: usize, kbit_s: u64) -> Self {
+        let mut scenario = Self::calm(seats, vec![HOME_LINE; seats + 1], SECOND * 3600);
+        let contribute = |driver, trips| [Step::Contribute { driver, trips, repeats: 0 }, Step::Settle];
+        let (laggards, now) = (1..1 + seats / 3, Duration::ZERO);
+        scenario.at(now, (0..trips.div_ceil(TRIPS_EACH)).flat_map(|driver| contribute(driver, TRIPS_EACH)));
+        scenario.at(now, [Step::AwaitHonestHolders, Step::FirstMembers(laggards.clone(), |it| Step::Pause(it, true))]);
+        scenario.at(now, contribute(1000, 4 * TRIPS_EACH));
+        let back = Step::FirstMembers(laggards, |it| Step::Pause(it, false));
+        scenario.at(now, [Step::NarrowNodes(kbit_s), Step::FirstMembers(0..1, Step::Vanish), back, Step::AwaitDraw]);
+        scenario.at(now, (1001..1011).flat_map(|driver| contribute(driver, 1)));
+        scenario.at(now, [Step::AwaitSeat(4), Step::NarrowNodes(1_000_000)]);
+        scenario
+    }
+
     /// There are so many nodes that the council can do without those who are lost.
     pub(super) fn rescue(seats: usize, trips: usize) -> Self {
         let mut scenario = Self::calm(seats, vec![HOME_LINE; 2 * seats + 1], SECOND * 3600);
