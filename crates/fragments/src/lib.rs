@@ -5,6 +5,7 @@
 //! On a network without an archive all of this waits for the first dealing of the slots.
 
 mod alarms;
+mod allowance;
 mod callers;
 mod handing;
 mod recalling;

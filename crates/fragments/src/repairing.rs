@@ -2,8 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Mutex;
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -19,6 +17,7 @@ use ledgerline_sharing::{Prg, Seed};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Fragments;
+use crate::allowance::Allowance;
 
 /// After an alarm all members count at once. They then begin their repairs one after another, within this long.
 const STAGGER: Duration = Duration::from_secs(30);
@@ -27,7 +26,7 @@ const MOST_DOUBLINGS: u32 = 4;
 
 pub(crate) async fn run(fragments: &Fragments) {
     let (node, period, rests) = (&fragments.node, fragments.hour() / 2, Mutex::default());
-    let (credit, mut credited) = (AtomicU64::new(u64::MAX), Instant::now());
+    let (credit, mut credited) = (Allowance::default(), None);
     let mut stagger = STAGGER.min(period / 8);
     loop {
         let (current, began) = (node.caught_up().await, Instant::now());
@@ -35,13 +34,11 @@ pub(crate) async fn run(fragments: &Fragments) {
         let seats = Vec::from_iter(current.state.seats_of(node.id()));
         lock(&fragments.tallies).retain(|id, _| seats.iter().any(|(partition, _)| partition.id == *id));
         let allowed = |time: Duration| allowance(node.follower().rate(), time.as_millis() as u64);
-        credit.store(credit.load(Relaxed).saturating_add(allowed(began - credited)).min(allowed(period)), Relaxed);
-        credited = began;
+        credit.earn(allowed(credited.replace(began).map_or(period, |last| began - last)), allowed(period));
 
         // Members take their censuses at different times, so that each sees what those before it have done.
         let place = seats.first().map_or(0.0, |(partition, seat)| *seat as f64 / partition.committee.n() as f64);
-        let (delay, reading) = (stagger.mul_f64(place), Default::default());
-        let round = Round { fragments, rests: &rests, reading, credit: &credit, period, began, delay };
+        let round = Round { fragments, rests: &rests, credit: &credit, period, began, delay: stagger.mul_f64(place) };
         join_all(seats.iter().map(|&(partition, seat)| round.run(partition, seat))).await;
 
         let period_ms = period.as_millis() as u64;
@@ -56,10 +53,7 @@ pub(crate) async fn run(fragments: &Fragments) {
 struct Round<'a> {
     fragments: &'a Fragments,
     rests: &'a Mutex<BTreeMap<Name, Rest>>,
-    /// Only one object at a time is whole in memory.
-    reading: tokio::sync::Mutex<()>,
-    /// What is left of the allowance.
-    credit: &'a AtomicU64,
+    credit: &'a Allowance,
     period: Duration,
     began: Instant,
     /// From the census to the first repair.
@@ -120,14 +114,13 @@ impl Round<'_> {
 
     /// It counts the object again first, since a fellow may have got there, and afterwards, since owners may only say that they store it.
     async fn repair(&self, counts: &Counts, &Repair { name, held, .. }: &Repair, turn: usize) -> Option<()> {
-        (self.credit.load(Relaxed) > 0 && self.began.elapsed() < 2 * self.period).then_some(())?;
+        (self.credit.is_left() && self.began.elapsed() < 2 * self.period).then_some(())?;
         let (node, class) = (&self.fragments.node, if held < ENOUGH_SLOTS { Class::Rescue } else { Class::Repair });
         let census = self.count(counts, class, &[name]).await;
         let repair = due(&census, node.replica().current().state.slots(), |_| turn).pop()?;
-        let held = match self.remake(class, &repair).await {
+        let cost = |read: &Result<Remade, _>| read.as_ref().map_or(0, |remade| repair.cost(remade.fragment_len()));
+        let held = match self.credit.spend(self.remake(class, &repair), cost).await? {
             Ok(remade) => {
-                let cost = repair.cost(remade.fragment_len());
-                _ = self.credit.fetch_update(Relaxed, Relaxed, |credit| Some(credit.saturating_sub(cost)));
                 // Slow owners can draw this out, so it takes no room from handoffs. A fragment on its way is held twice.
                 let memory = node.scheduler.charge(Use::Results, 2 * repair.missing.count() * remade.fragment_len());
                 let stored = node.archive(class).deliver(remade).await.count();
@@ -147,7 +140,7 @@ impl Round<'_> {
     }
 
     async fn remake(&self, class: Class, repair: &Repair) -> Result<Remade, ReadError> {
-        let (node, _reading) = (&self.fragments.node, self.reading.lock().await);
+        let node = &self.fragments.node;
         let archive = node.archive(class);
         let header = archive.header(&repair.name).await?;
         let _memory = node.scheduler.admit(class, Remade::memory(&header)).await;
