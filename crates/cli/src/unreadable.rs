@@ -10,6 +10,7 @@ use ledgerline_ledger::{PartitionId, Ranges, Resolved, Target};
 use crate::Failure;
 
 /// The log cannot check this, so each signer counts the fragments itself. Later ones sign for what the first found, if they find it too.
+/// A signature cannot be taken back, so none is given for an object whose owners may only be away.
 pub async fn target(client: &Client, id: PartitionId, petition: &Path) -> Result<Target, Failure> {
     let current = client.catch_up().await;
     let partition = current.state.partition(id).map_err(Failure::bad_input)?;
@@ -30,13 +31,21 @@ pub async fn target(client: &Client, id: PartitionId, petition: &Path) -> Result
         ))
     })?;
     let names = Vec::from_iter(catalogue.iter().map(|object| object.name));
-    let unreadable = BTreeSet::from_iter(client.follower().archive(Class::Job).held(&names).await.out_of_reach());
+    let archive = client.follower().archive(Class::Job);
+    let census = archive.held(&names).await;
+    let unreadable = BTreeSet::from_iter(census.lost(&archive.slots));
     let mut found = Ranges::default();
     catalogue.iter().filter(|it| unreadable.contains(&it.name)).for_each(|it| found.insert(it.scope.batches.clone()));
     let found = found.without(&found.without(&partition.only_archived(current.state.roster())));
     let batches = begun.unwrap_or_else(|| found.clone());
     if batches.is_empty() || !batches.without(&found).is_empty() {
-        return Err(Failure::Refused(format!("those objects of partition {id} have the fragments that they need")));
+        return Err(Failure::Refused(match census.out_of_reach().count() > unreadable.len() {
+            true => format!(
+                "owners that do not answer may have the fragments that partition {id} needs; try again once they are back, or \
+                 their slots have passed on"
+            ),
+            false => format!("those objects of partition {id} have the fragments that they need"),
+        }));
     }
     Ok(Target::Unreadable { partition: id, begun_ms, batches })
 }

@@ -68,6 +68,12 @@ impl Census {
     pub fn out_of_reach(&self) -> impl Iterator<Item = Name> {
         self.held.iter().filter(|(_, held)| held.count() < NEEDED).map(|(&name, _)| name)
     }
+
+    /// Those that could not be read even if every owner that has not answered had its fragments.
+    pub fn lost(&self, slots: &Slots) -> impl Iterator<Item = Name> {
+        let silent = Slot::all().filter(|&slot| slots.owner(slot).is_some() && !self.answered.contains(slot)).count();
+        self.held.iter().filter(move |(_, held)| held.count() + silent < NEEDED).map(|(&name, _)| name)
+    }
 }
 
 /// The fragments that some slots lack.

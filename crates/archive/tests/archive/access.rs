@@ -82,6 +82,21 @@ fn any_256_fragments_give_the_object_and_255_do_not() {
     }
 }
 
+#[test]
+fn an_object_is_not_lost_while_owners_that_do_not_answer_could_make_up_256_fragments() {
+    let (object, slots) = (object(&listings([100])), dealt(&roster(SLOTS, 40), 7));
+    let lost = |held: usize, away: usize| {
+        let owners = InMemory::default();
+        let archive = archive(&owners, &slots);
+        block_on(archive.put(&object, &(0..held + away).map(slot).collect()));
+        owners.network().absent.extend((0..away).filter_map(|index| slots.owner(slot(index))));
+        let census = block_on(archive.held(&[object.header().name()]));
+        assert_eq!(census.out_of_reach().count(), 1);
+        census.lost(&slots).count()
+    };
+    assert_eq!([lost(0, SLOTS), lost(200, 56), lost(200, 55), lost(255, 0)], [0, 0, 1, 1]);
+}
+
 /// Some owners, whose replies are changed on the way. Given `None`, they never answer.
 struct Lying {
     owners: InMemory,

@@ -3,16 +3,18 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use ledgerline_archive::{Object, Scope, Slot};
 use ledgerline_committee::Class;
-use ledgerline_ledger::PartitionId;
+use ledgerline_ledger::{PartitionId, Snapshot};
 use serde_json::{Value, json};
 use tokio::runtime::Runtime;
 
-use crate::archiving::await_archived;
-use crate::harness::{Cooperative, eventually};
+use crate::archiving::{await_archived, await_partition};
+use crate::harness::{Cooperative, eventually, in_time};
 use crate::log::connect;
+use crate::retiring::{key_of, with_retired_rows};
 use crate::trips::UNGUARDED;
 
 /// Options for `local up` under which nearly all is archived, and an hour of the archive's lasts four seconds.
@@ -159,4 +161,47 @@ fn a_whole_copy_reseeds_a_network_that_has_lost_every_fragment() {
     assert_eq!(put, [json!({"event": "put", "objects": 1, "fragments": 1024, "scarce": 0})]);
     await_fragments(&network, 1024);
     assert_eq!(copy(&network, "after"), before);
+}
+
+#[test]
+#[ignore = "takes three epochs of real time; run by `make check-slow`"]
+fn the_groups_can_give_up_a_retired_object_only_once_its_fragments_are_gone() {
+    let (network, _) = with_retired_rows();
+    let sign = |group: usize| {
+        let [own, petition] = [format!("keys/group-{group}.key"), "petition".into()].map(|it| network.dir().join(it));
+        let [own, petition] = [&own, &petition].map(|it| it.to_str().unwrap());
+        network.run(&["group", "--timeout", "180s", "--key", own, "exclude", "--unreadable", "0", petition])
+    };
+    sign(0).fails(3, "have the fragments that they need");
+    network.kill(&[0, 1, 2, 3]);
+    (0..4).flat_map(|index| fragments(&network, index)).for_each(|file| fs::remove_file(file).unwrap());
+    network.restart();
+    await_fragments(&network, 0);
+    (0..3).for_each(|group| _ = sign(group).ok());
+    await_partition(&network, "they are given up", |it| it.has_given_up(&(0..2).into()));
+}
+
+mod open_bugs {
+    use super::*;
+
+    /// They are under the driver's own key, and not under one that the committee can erase.
+    #[test]
+    #[should_panic(expected = "its tags are still there")]
+    fn an_archived_upload_leaves_no_tags_once_it_is_withdrawn_and_erased() {
+        let network = archived();
+        let (object, driver) = (await_archived(&network, 1).last, key_of(&network, "a").public());
+        network.run(&["withdraw", "--driver-id", "a", "--timeout", "180s"]).ok();
+        let listings = Runtime::new().unwrap().block_on(async {
+            let client = connect(&network).await;
+            let is_erased = |now: &Arc<Snapshot>| {
+                let partition = now.state.partitions().next().filter(|it| it.custodies().count() == 1)?;
+                let saved = *object.positions.end()..=*object.positions.end();
+                now.state.exclusions().are_erased(partition.tenure, &driver, &saved).then_some(())
+            };
+            in_time("it is erased", client.replica().until(is_erased)).await;
+            let archive = client.follower().archive(Class::Job);
+            archive.read(&archive.header(&object.name).await.unwrap(), 0..=u64::MAX).await.unwrap()
+        });
+        assert!(listings.iter().all(|it| it.tags.is_empty()), "its tags are still there");
+    }
 }
