@@ -19,6 +19,11 @@ pub const ENOUGH_SLOTS: usize = 640;
 const WITHHELD: usize = SLOTS / 4;
 /// How many slots are taken in an hour from owners that could keep them. A liar loses each one that it is given.
 const MOVES: usize = 32;
+/// Fewer owners than this lose slots in such clumps that repair must keep up at all times, even beside a quarter that lie. It was
+/// seen to do so for this many rows of a partition, and not for ten times as many. See journal/archive-off-by-default.md.
+const FEW_OWNERS: usize = 60;
+const MOST_ROWS_ON_FEW: u64 = 180_000_000;
+pub(crate) const HOUR_MS: u64 = 3_600_000;
 
 /// The number of a fragment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize)]
@@ -91,7 +96,7 @@ impl Parameters {
     /// The period by which slots move and fragments are repaired: an hour, or a quarter of a shorter epoch than four. Else a roster
     /// that is replaced within an hour would keep its committees and lose its objects.
     pub fn archive_hour_ms(&self) -> u64 {
-        (self.epoch_ms / 4).min(3_600_000)
+        (self.epoch_ms / 4).min(HOUR_MS)
     }
 }
 
@@ -166,6 +171,11 @@ impl Slots {
     pub fn effective_owners(&self) -> usize {
         let counts = Vec::from_iter(self.by_owner().values().map(Vec::len));
         counts.iter().sum::<usize>().pow(2) / counts.iter().map(|count| count * count).sum::<usize>().max(1)
+    }
+
+    /// Whether a partition that has retired so many rows may trust these owners with more.
+    pub fn can_keep_more_than(&self, rows: u64) -> bool {
+        rows < MOST_ROWS_ON_FEW || self.effective_owners() >= FEW_OWNERS
     }
 
     /// Passes on the slots of all who are not candidates, each to a node with the fewest whose group is under the [cap](Self::cap).

@@ -19,9 +19,11 @@ const GROUPS: usize = 40;
 const SEATS: usize = 22;
 const LIARS: usize = 7;
 const STEPS_AN_HOUR: u64 = 6;
-/// Each stands for 122 of a partition's objects in its tenth year, and so costs that many times a fragment's 66 kB.
 const OBJECTS: usize = 60;
-const FRAGMENT: usize = 122 * 66_000;
+/// How many of a partition's objects each of those stands for, in its first year and its tenth.
+const FIRST_YEAR: usize = 12;
+const TENTH_YEAR: usize = 122;
+const FRAGMENT: usize = 66_000;
 /// The seconds between one member's repairs beside [slow liars](crate::slow). They can draw out the count by 8, the
 /// read by 18 and the sending by 36, or by 120 more in a class that links hold back. Only one is read at a time.
 const SLOW_RESCUE_S: i64 = 18;
@@ -48,6 +50,7 @@ struct World {
     /// For the order of repairs.
     lots: Prg,
     claim: Claim,
+    scale: usize,
     nodes: Vec<Node>,
     keys: usize,
     flickers: bool,
@@ -82,6 +85,7 @@ impl World {
             coins: Prg::new(&SEED),
             lots: Prg::new(&SEED.derive(&"lots")),
             claim: Claim::Every(OBJECTS),
+            scale: TENTH_YEAR,
             keys: nodes.len(),
             flickers,
             dawdle: false,
@@ -142,8 +146,8 @@ impl World {
                     break;
                 }
                 let seconds = if due.held < ENOUGH_SLOTS { SLOW_RESCUE_S } else { SLOW_REPAIR_S };
-                let waiting = i64::from(self.dawdle) * allowance * 122 * seconds / 1800;
-                self.credit[seat] -= waiting.max(due.cost(FRAGMENT) as i64);
+                let waiting = i64::from(self.dawdle) * allowance * self.scale as i64 * seconds / 1800;
+                self.credit[seat] -= waiting.max(due.cost(self.scale * FRAGMENT) as i64);
                 self.carry_out(due);
             }
         }
@@ -232,4 +236,27 @@ fn nor_on_a_roster_of_100_whichever_objects_they_claim() {
 fn a_third_of_the_slots_can_destroy_one() {
     let outcome = play_in(World { dawdle: true, claim: Claim::Every(2), ..World::new(NODES, 10, false) });
     assert!(outcome.most_lying_slots > SLOTS / 3 && outcome.fewest_fragments < NEEDED);
+}
+
+/// The storms are those of the worst of four seeds.
+fn on_40_nodes(scale: usize) -> usize {
+    let (coins, claim) = (Prg::new(&SEED.derive(&2u64)), Claim::Every(2));
+    play_in(World { dawdle: true, claim, scale, coins, ..World::new(40, 7, false) }).fewest_fragments
+}
+
+/// The log has so few owners keep no more than that.
+#[test]
+fn a_quarter_of_the_slots_starve_no_object_of_a_first_year_on_40_nodes() {
+    assert!(on_40_nodes(FIRST_YEAR) >= NEEDED);
+}
+
+mod open_bugs {
+    use super::*;
+
+    /// Nothing brings retired rows back when owners go.
+    #[test]
+    #[should_panic(expected = "an object was lost")]
+    fn an_archive_of_ten_years_outlasts_lying_slots_on_a_roster_that_has_shrunk_to_40() {
+        assert!(on_40_nodes(TENTH_YEAR) >= NEEDED, "an object was lost");
+    }
 }

@@ -21,7 +21,11 @@ impl State {
         if registrations.may_open(parameters, now) {
             let is_wanted = match registrations.draw {
                 Draw::Inquorate { .. } => self.turnout(network).is_met(),
-                _ => registrations.is_epoch_over(parameters, now) || self.needs_repair(network, now),
+                _ => {
+                    registrations.is_epoch_over(parameters, now)
+                        || self.needs_repair(network, now)
+                        || self.are_owners_due(now)
+                }
             };
             return is_wanted.then_some(Chime::Open(registrations.number + 1));
         }

@@ -1,4 +1,4 @@
-//! What a retirement waits for beyond its partition: the window, and the jobs.
+//! What a retirement waits for beyond its partition: the window, the jobs, and enough owners.
 
 use std::sync::Arc;
 
@@ -10,6 +10,7 @@ impl State {
     /// The objects whose retirement the log would take now, as far as the jobs go. Only members know which have left the window.
     pub fn retirement_due<'a>(&self, partition: &'a Partition) -> Option<Retirable<'a>> {
         let due = partition.retirable(self.roster())?;
+        (due.is_forced || self.slots().can_keep_more_than(partition.archived_rows())).then_some(())?;
         let end = match (self.oldest_job_ms().filter(|_| !due.is_forced), &partition.retiring.announced) {
             (Some(began_ms), Some(_)) => partition.boundary_for(began_ms).batches(),
             _ => u64::MAX,

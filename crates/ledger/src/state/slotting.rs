@@ -8,7 +8,8 @@ use ledgerline_committee::PublicKey;
 use ledgerline_sharing::Digest;
 
 use super::State;
-use crate::{Candidate, Draw, Entry, Moment, Network, Rejection, SLOTS, Signed, Slot, SlotRoom, Slots};
+use crate::slots::HOUR_MS;
+use crate::{Candidate, Draw, Entry, Moment, Network, Node, Rejection, SLOTS, Signed, SlotRoom, Slots};
 
 /// Absent owners keep their slots for an hour, but only while they have no more than this. Nothing can be repaired into those slots,
 /// and a roster may be replaced as fast as its committees are repaired.
@@ -63,6 +64,14 @@ impl State {
         Ok(())
     }
 
+    /// Whether the owners are due for a registration. Only fellows on a committee raise the alarm, so nothing else finds that one
+    /// without a seat has died.
+    pub(super) fn are_owners_due(&self, now: Moment) -> bool {
+        let is_long_ago =
+            matches!(self.draw(), Draw::Made { time_ms, .. } if now.time_ms >= time_ms.saturating_add(HOUR_MS));
+        is_long_ago && !self.slots().owners().is_empty()
+    }
+
     /// Brings their next dealing forward, after an entry by which an owner may have ceased to be a candidate.
     pub(super) fn hasten_slots(&mut self, entry: &Entry) {
         let is_due = match entry {
@@ -94,9 +103,7 @@ impl State {
         if self.turnout(network).is_met() || next.slots.owners().is_empty() {
             let absent = next.slots.owners().iter().filter(|id| self.roster.is_merely_absent(id));
             next.absent_ms = absent.map(|id| (*id, *next.absent_ms.get(id).unwrap_or(&now.time_ms))).collect();
-            let is_absent = |&slot: &Slot| next.slots.owner(slot).is_some_and(|id| next.absent_ms.contains_key(&id));
-            let are_few = Slot::all().filter(is_absent).count() <= MOST_ABSENT;
-            let candidates = self.slot_candidates(&next, now.time_ms.saturating_sub(if are_few { hour_ms } else { 0 }));
+            let candidates = self.slot_candidates(&next, now.time_ms.saturating_sub(hour_ms));
             let groups = self.roster.groups().members(network).len();
             let cap = Slots::cap(network.parameters().committee_size as usize, groups);
             if next.slots.deal(&candidates, cap, &next.beacon, now.time_ms >= next.evening_ms) {
@@ -109,13 +116,23 @@ impl State {
         self.fourth.slotting = Arc::new(next);
     }
 
-    /// An owner that has been absent only since `lately_ms` keeps its slots, and gets no more.
+    /// An owner that has been absent only since `lately_ms` may keep its slots, and gets no more. If those are too many, the groups
+    /// that have most of them lose theirs. So liars who stay away push out no group that has fewer absent than each of them.
     fn slot_candidates(&self, slotting: &Slotting, lately_ms: u64) -> Vec<Candidate> {
-        let room = |id: &PublicKey| match slotting.absent_ms.get(id) {
-            Some(&since_ms) => (since_ms > lately_ms).then(|| slotting.slots.of(id).count()),
-            None => self.roster.is_candidate(id).then(|| self.slot_room(id)),
+        let lately_absent = |node: &Node| {
+            slotting.absent_ms.get(&node.id).filter(|&&since_ms| since_ms > lately_ms)?;
+            Some(slotting.slots.of(&node.id).count())
         };
-        let nodes = self.roster.nodes();
-        nodes.filter_map(|node| Some(Candidate { id: node.id, group: node.group, room: room(&node.id)? })).collect()
+        let mut absent = BTreeMap::<PublicKey, usize>::new();
+        self.roster.nodes().for_each(|node| *absent.entry(node.group).or_default() += lately_absent(node).unwrap_or(0));
+        let fits = |own: usize| absent.values().filter(|&&other| other <= own).sum::<usize>() <= MOST_ABSENT;
+        let candidate = |node: &Node| {
+            let room = match self.roster.is_candidate(&node.id) {
+                true => self.slot_room(&node.id),
+                false => lately_absent(node).filter(|_| fits(absent[&node.group]))?,
+            };
+            Some(Candidate { id: node.id, group: node.group, room })
+        };
+        self.roster.nodes().filter_map(candidate).collect()
     }
 }

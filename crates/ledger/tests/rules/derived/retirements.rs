@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 
 use ledgerline_ledger::archive::{
-    Account, ArchivedWithdrawal, DirectoryRoot, Page, Proof, Retirement, Spoilage, Table,
+    Account, ArchivedWithdrawal, Archiving, Catalogued, DirectoryRoot, Page, Proof, Retirement, Spoilage, Table,
 };
 
 use super::tables::{archiving, numbers};
@@ -311,6 +311,16 @@ fn key_with(
     }
 }
 
+/// Has the keyed table's object named, which finishes its draft.
+fn finish_draft(log: &mut Log) {
+    let keyed = log.first().archive().keyed().unwrap().clone();
+    let last = Catalogued { name: log.next_table(keyed.end).last.name, ..keyed.last };
+    let directory = DirectoryRoot::new(keyed.directory.pages, std::slice::from_ref(&last));
+    let table = Table { generation: log.first().archive().next_generation(), directory, last, ..keyed };
+    log.apply(&Entry::Draft(log.draft_of(table, ALL).into())).unwrap();
+    assert!(log.first().archive().draft().is_some());
+}
+
 fn one_key_for(uploads: &[Position]) -> Account {
     let mut account = Account::default();
     uploads.iter().for_each(|&position| account.add_key(1, position));
@@ -324,13 +334,17 @@ fn a_withdrawal_of_archived_uploads_must_begin_with_trips_that_the_directory_sho
     let accounts = [(0, one_key_for(&[first])), (1, Account { next_sequence: 1, ..Account::default() })];
     let withdrawal = key_with(&mut log, 2, &accounts);
     assert_eq!(other.apply(&withdrawal(&other, 0, first..=last)), Err(Rejection::Outdated), "no table has that page");
-    // A driver without trips, one that is not in the archive, and one that would bar earlier versions.
-    for (signer, first) in [(1, first), (2, first), (0, Position(first.0 - 1))] {
-        assert_eq!(log.apply(&withdrawal(&log, signer, first..=last)), Err(Rejection::Malformed));
+    _ = key_with(&mut other, 2, &accounts);
+    finish_draft(&mut other);
+    for mut log in [log, other] {
+        // A driver without trips, one that is not in the archive, and one that would bar earlier versions.
+        for (signer, first) in [(1, first), (2, first), (0, Position(first.0 - 1))] {
+            assert_eq!(log.apply(&withdrawal(&log, signer, first..=last)), Err(Rejection::Malformed));
+        }
+        log.apply(&withdrawal(&log, 0, first..=last)).unwrap();
+        assert!(is_excluded(&log, 0, first));
+        assert_eq!(log.apply(&withdrawal(&log, 0, first..=last)), Err(Rejection::Repeated));
     }
-    log.apply(&withdrawal(&log, 0, first..=last)).unwrap();
-    assert!(is_excluded(&log, 0, first));
-    assert_eq!(log.apply(&withdrawal(&log, 0, first..=last)), Err(Rejection::Repeated));
 }
 
 /// Its uploads would be left out of answers, and their ciphertext stay readable for good.
@@ -357,6 +371,36 @@ fn keys_that_were_given_out_before_a_withdrawal_are_not_logged_after_it() {
 }
 
 #[test]
+fn a_very_large_archive_grows_no_further_on_a_small_roster() {
+    const ROWS: u32 = 200_000_000;
+    let mut charter = charter(4, 0);
+    charter.parameters.partition_rows = 1 << 30;
+    let mut log = Log::founded_on(charter);
+    let mut first = log.batch(0..1);
+    first.uploads[0].runs = vec![ROWS];
+    log.apply(&Entry::Batch(log.date(FIRST, ALL, first))).unwrap();
+    (1..5).for_each(|driver| _ = log.save(driver..driver + 1, ALL));
+    log.archive_on(Archiving { indexed_rows: Some(8), after_ms: 0 }).unwrap();
+    [2, 4].into_iter().for_each(|end| _ = log.archive_until(end));
+    log.hand_on();
+    log.count(4);
+    let retire = |log: &mut Log, end| {
+        let mut word = log.word(end);
+        word.boundary.extent.rows += u64::from(ROWS) - 8;
+        log.retire_on(word, ALL).map(drop)
+    };
+    let grow = |log: &mut Log, nodes: Range<u32>| {
+        nodes.for_each(|node| _ = log.apply(&log.join(node, 0)).unwrap());
+        (0..40).for_each(|_| log.wait(EPOCH_MS / 4));
+    };
+    retire(&mut log, 2).unwrap();
+    grow(&mut log, 4..40);
+    assert_eq!(retire(&mut log, 4), Err(Rejection::Outdated));
+    grow(&mut log, 40..64);
+    retire(&mut log, 4).unwrap();
+}
+
+#[test]
 fn drivers_whose_batches_were_given_up_may_repeat_once_those_are_retired() {
     let (mut log, _) = ripe();
     let too_many = (0..=Retirement::MOST_BEREFT as u64).collect();
@@ -365,4 +409,45 @@ fn drivers_whose_batches_were_given_up_may_repeat_once_those_are_retired() {
     log.retire_on(Retirement { bereft: [Span::locate(&driver(1))].into(), ..log.word(2) }, ALL).unwrap();
     assert_eq!([0, 1].map(|it| log.state.may_repeat(before, &driver(it))), [false, true]);
     assert!(log.state.survives_encoding());
+}
+
+mod open_bugs {
+    use super::*;
+
+    /// The log is not told who had an object's fragments, and a lying group does not count them again.
+    #[test]
+    #[should_panic(expected = "given up after its owners came back")]
+    fn signatures_for_an_unreadable_object_do_not_count_once_the_absent_are_back() {
+        let (mut log, _) = retired();
+        (4..12).for_each(|node| _ = log.apply(&log.join(node, 0)).unwrap());
+        log.epoch_of(0..7);
+        let target = Target::Unreadable { partition: FIRST, begun_ms: log.now.time_ms, batches: (0..2).into() };
+        log.epoch_of(0..12);
+        assert!(exclude(&mut log, target, 3).is_err(), "given up after its owners came back");
+    }
+
+    /// Whether the driver of a retired object counts as new once that is given up, in a pool with so many more.
+    fn is_new_again(others: u32) -> bool {
+        let mut charter = charter(4, 3);
+        charter.parameters.edition_ms = 3_600_000;
+        let mut log = Log::founded_on(charter);
+        (0..5).for_each(|driver| _ = log.save(driver..driver + 1, ALL));
+        log.archive_on(Archiving { indexed_rows: Some(8), after_ms: 0 }).unwrap();
+        log.archive_until(2);
+        log.hand_on();
+        log.count(2);
+        log.retire(2).unwrap();
+        (5..5 + others).step_by(60).for_each(|first| _ = log.save(first..first + 60, ALL));
+        let target = Target::Unreadable { partition: FIRST, begun_ms: log.now.time_ms, batches: (0..2).into() };
+        let at = exclude(&mut log, target, 3).unwrap();
+        !log.state.may_repeat(at, &driver(0))
+    }
+
+    /// D13. The object alone said whose its trips were.
+    #[test]
+    #[should_panic(expected = "its trips count as new")]
+    fn the_drivers_of_a_retired_object_that_a_large_pool_gives_up_are_never_new_again() {
+        assert!(!is_new_again(960));
+        assert!(!is_new_again(1080), "its trips count as new");
+    }
 }
