@@ -149,6 +149,7 @@ One file for each decision: the problem, the options that were tried, their numb
 - [Reading the archive](reading-the-archive.md): restored rows are results of attempts
 - [The median driver over all history](drivers-totals.md): the summary keeps each driver's totals
 - [The archive's pace, and its cost over a life](archives-pace.md): it has not been shown to keep up
+- [Why the archive is off by default](archive-off-by-default.md): its last known losses, and what was done about each
 
 ## The log
 

@@ -13,9 +13,11 @@ const USUAL_EDITION: Duration = Duration::from_secs(3600);
 pub(crate) const PARTITION_ROWS: u64 = 2_800_000;
 const TRIAL_COMMITTEE: u32 = 13;
 /// Whether a new network archives though no option asks for that, if its layout can.
-// Off. An archive lets a network take uploads for ever, with handoffs that do not grow. It is off since it destroys the original
-// shares, and nobody outside has reviewed its cipher. Turn it on once somebody who wrote none of it has failed to lose a trip.
-// See journal/key-table.md.
+// Off. An archive lets a network take uploads for ever, where 50,000 an hour otherwise fill 800 nodes in about a week. It is off
+// since it destroys the original shares, and is not yet fit for that: it has not been shown to keep up with that intake, no long
+// check with it has kept its bound on progress, and the known issues list ways in which it loses trips. Nobody outside has reviewed
+// its cipher either. Turn it on once those losses are closed, such a check passes, and `bench home --measure archive` gives three
+// times the intake for a committee of 22. See journal/archive-off-by-default.md.
 const ARCHIVES_BY_DEFAULT: bool = false;
 
 /// What a network is to be.

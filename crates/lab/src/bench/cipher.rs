@@ -42,7 +42,8 @@ pub struct Options {
     #[arg(long)]
     restore: bool,
     /// In restoring, have all members hold every value, as they do once a crew-only attempt has failed
-    // Off by default, since it takes half as many bytes again. It shows what one liar can force. See journal/archive-cipher.md.
+    // Off by default, since it takes half as many bytes again. Use it to see what one liar can force. It has no gain
+    // to measure. See journal/archive-cipher.md.
     #[arg(long)]
     ordinary: bool,
 }

@@ -41,11 +41,13 @@ pub struct Options {
     #[arg(long)]
     restored: bool,
     /// Have each round unpack what it reads, as it does from a pack
-    // Off by default, since it takes a mask for each element in every round. See journal/reading-the-archive.md.
+    // Off by default, since it takes a mask for each element in every round. Use it to see what unpacking just once
+    // saves. It has no gain of its own. See journal/reading-the-archive.md.
     #[arg(long)]
     in_each_round: bool,
     /// Have all members hold every value, as they do once a crew-only attempt has failed
-    // Off by default, since it takes more bytes. It shows what one liar can force. See journal/reading-the-archive.md.
+    // Off by default, since it takes more bytes. Use it to see what one liar can force. It has no gain to measure.
+    // See journal/reading-the-archive.md.
     #[arg(long)]
     ordinary: bool,
 }
