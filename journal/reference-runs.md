@@ -142,3 +142,38 @@ Where the newer's time went, from one run each. The home's members ended every p
 | median driver | 14.16 | 11 | 2 | 19 | 39 | 24 | 5 | 0 |
 | windowed median | 13.10 | 12 | 1 | 31 | 24 | 25 | 8 | 0 |
 | regression | 1.56 | 5 | 0 | 1 | 22 | 44 | 29 | 0 |
+
+## A small repair beside jobs
+
+This is `5bdaa8b` against `78afa717`, three times each, by turns. The third run of each was on a noisy host.
+
+    ledgerline-lab bench home --committee 22 --rows 15000 --only median --pause 3 --job-every 30 --measure busy-repair
+
+| Seconds | `5bdaa8b` | `78afa717` |
+| --- | --- | --- |
+| the repair | 19.6, 18.6, 50.4 | **27.3, 27.8, 69.3** |
+| the slowest job beside it | 15.9, 14.1, 20.4 | 8.1, 8.6, 19.3 |
+| the worst receipt | 3.7, 4.7, 5.3 | 1.7, 1.6, 3.2 |
+
+So the repair gives way: it takes 1.4 to 1.5 times as long, and on a quiet host the others wait about half as long, or less.
+
+## Against the first version
+
+This is `bb9df71` against `08c48623`, three times each, by turns, on an AMD EPYC of 32 virtual cores. The first version has no `bench home`, so this is loopback, with one committee of 13.
+Each commit's own lab drove it, with a new seed each time, and checked every answer. Each job is the first of its kind, in a pool too small for a summary. The cores waited 1 to 3 s for their host in a run, and 16 s in the newer's third.
+
+    ledgerline-lab bench --nodes 16 --rows 200000 --contributions 12500 --runs 1 --pause 3 --only median,dated-median,regression,filtered-regression
+
+| | `bb9df71`: wait, s | Bytes a trip | `08c48623`: wait, s | Bytes a trip | Bytes in the 3 s after |
+| --- | --- | --- | --- | --- | --- |
+| median by city | 3.71, 3.62, 3.60 | 7,290 to 7,440 | 1.86, 1.88, 1.97 | 960 to 1,000 | 890 to 940 |
+| the same, from a day | 6.18, 6.85, 5.60 | 23,500 to 27,400 | 1.98, 2.09, 2.05 | 1,570 to 1,620 | 900 to 950 |
+| regression | 0.41, 0.39, 0.34 | 27 to 42 | **0.50, 0.51, 0.52** | 50 to 55 | 78 to 88 |
+| the same, without one platform | 1.16, 1.23, 1.04 | 4,620 to 4,640 | 0.50, 0.51, 0.57 | 1,000 to 1,030 | **6,270 to 6,360** |
+| a second's receipts: median | 0.12, 0.12, 0.11 | | **0.16, 0.15, 0.16** | | |
+| their p95 | 0.32, 0.22, 0.20 | | 0.24, 0.26, 0.27 | | |
+| loading | 21.5, 20.8, 20.7 | | **42.9, 42.3, 43.5** | | |
+| a node's most memory, MB | 208, 209, 208 | | **374, 412, 399** | | |
+
+The first version sends about 50 bytes a trip after each job. The newer then refills its stock of masks, and after the last job it most likely made the stored products that this had put in demand.
+Medians are two to three times as fast here, on a quarter to a tenth of the bytes if what follows them is counted. **Loading takes twice as long, a node holds nearly twice the memory, and a plain regression takes 0.1 s longer.**
