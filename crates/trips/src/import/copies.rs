@@ -10,7 +10,7 @@ use super::left_out::REPEATED;
 use super::row::Fault;
 use super::stacks::span;
 use super::table::Row;
-use super::{Recipe, Table, zones};
+use super::{Recipe, Table};
 use crate::text::clock::wall_seconds;
 use crate::text::words::says;
 
@@ -31,9 +31,7 @@ pub fn keep_latest(table: &Table, recipe: &Recipe, read: &mut [Result<Trip, Faul
     for copies in by_id.into_values().filter(|it| it.len() > 1) {
         let rank = |&index: &usize| {
             let updated = wall_seconds(table.cell(&table.rows[index], updates)).ok();
-            // Where the city's zone is not known, it is at least not UTC.
-            let worth = |trip: &Trip| (earned(trip), zones::is_local(trip), trip.started_at.offset_minutes() != 0);
-            (updated, read[index].as_ref().ok().map(worth), Reverse(index))
+            (updated, read[index].as_ref().ok().map(earned), Reverse(index))
         };
         let Some(kept) = copies.iter().copied().max_by_key(rank) else { continue };
         for index in copies.into_iter().filter(|&it| it != kept) {

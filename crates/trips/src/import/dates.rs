@@ -1,4 +1,4 @@
-//! Dates that a driver writes in parts, or only on the first row of each day. Each row is given its whole date.
+//! Dates that a driver writes in parts, and what they write only on the first row of each day. Each row is given all of it.
 
 use std::sync::LazyLock;
 
@@ -77,7 +77,32 @@ pub fn carry_down(table: &mut Table, recipe: &Recipe) {
     }
 }
 
-/// Empties those cells again, once the driver gives a date for them.
+/// Gives a row with no app, or no city, the one above. That takes several days with such rows, each of which begins with a
+/// name and has none twice running.
+pub fn carry_names_down(table: &mut Table, recipe: &Recipe) {
+    for column in ["platform", "city"].into_iter().filter_map(|field| recipe.column(field)) {
+        let name = |row| table.cell(row, column);
+        let is_bare = |row: &Row| table.cell(row, column).is_empty();
+        let Some(at) = table.find(column).filter(|_| table.rows.iter().any(is_bare)) else {
+            continue;
+        };
+        let days = Vec::from_iter(table.rows.chunk_by(|one, next| recipe.day(table, one) == recipe.day(table, next)));
+        let (mut carried, mut days_with_gaps, mut is_habit) = (Vec::new(), 0, true);
+        for day in days {
+            let runs = Vec::from_iter(day.chunk_by(|_, below| is_bare(below)));
+            is_habit &= !is_bare(&day[0]) && runs.windows(2).all(|it| name(&it[0][0]) != name(&it[1][0]));
+            days_with_gaps += usize::from(runs.len() < day.len());
+            for run in runs {
+                carried.extend(run[1..].iter().map(|row| (row.place.row, name(&run[0]).to_owned())));
+            }
+        }
+        for (row, name) in carried.into_iter().filter(|_| is_habit && days_with_gaps > 1) {
+            table.set(row, at, name);
+        }
+    }
+}
+
+/// Empties the dates that were carried down again, once the driver gives a date for them.
 pub fn take_back(table: &mut Table) {
     for (row, at) in std::mem::take(&mut table.carried) {
         table.set(row, at, String::new());

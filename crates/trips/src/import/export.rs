@@ -131,7 +131,8 @@ impl Export {
         if field == "started_on" && said.value.is_some() {
             dates::take_back(self.original.keep(&mut self.table));
         }
-        let is_remapped = said.column.is_some() && matches!(&*field, "started_at" | "started_on" | "ended_at");
+        let is_remapped =
+            said.column.is_some() && matches!(&*field, "started_at" | "started_on" | "ended_at" | "platform" | "city");
         let mapped = said.column.map(|column| Source::of(&self.table, &field, &column));
         // What an empty status means depends on its column.
         let is_status = field == "status";
@@ -151,6 +152,7 @@ impl Export {
         self.recipe.settle_end(&self.table);
         if is_remapped && self.recipe.guessed {
             dates::carry_down(self.original.keep(&mut self.table), &self.recipe);
+            dates::carry_names_down(&mut self.table, &self.recipe);
         }
         Ok(())
     }
@@ -254,6 +256,7 @@ fn tidy(table: &mut Table, mut first: Recipe) -> Recipe {
         recipe.fields.insert("started_at".into(), Source::of(table, "started_at", &column));
     }
     recipe.settle_end(table);
+    dates::carry_names_down(table, &recipe);
     recipe
 }
 

@@ -9,7 +9,7 @@ use super::recipe::NOT_DOLLARS;
 use super::source::is_no_extra;
 use super::table::Row;
 use super::times::Times;
-use super::{Recipe, Source, Table, services, totals};
+use super::{Recipe, Source, Table, services, totals, zones};
 use crate::own::columns::with_numbers;
 use crate::text::words::{is_completed, is_plain_figure, names_other_money, slug, usual_name};
 
@@ -29,7 +29,7 @@ impl<T: Into<String>> From<T> for Fault {
 
 impl Fault {
     /// A reason begins with the column that it is about.
-    fn under(self, column: Option<&String>, field: &str) -> Self {
+    pub fn under(self, column: Option<&String>, field: &str) -> Self {
         let reason = format!("{}: {}", column.map_or(field, String::as_str), self.reason);
         Self { reason, column: self.column.or(column.cloned()) }
     }
@@ -56,7 +56,7 @@ impl RowReader<'_> {
             schema.platforms()[self.choice("platform", schema.platforms())?].clone(),
             self.service()?,
         );
-        with_numbers(
+        let trip = with_numbers(
             others,
             || Ok(!self.text(&self.recipe.fields["rider_fare_cents"]).is_empty()),
             |it| match it {
@@ -64,7 +64,8 @@ impl RowReader<'_> {
                 Attribute::BasePay => self.base_pay(),
                 _ => self.number(it),
             },
-        )
+        )?;
+        Ok(Trip { started_at: zones::local_start(self, &trip)?, ..trip })
     }
 
     /// Where the recipe gives one, whatever else it lacks.

@@ -4,9 +4,10 @@ use std::collections::{BTreeSet, HashMap};
 use std::sync::LazyLock;
 
 use chrono_tz::{America, Pacific};
-use ledgerline_query::Trip;
+use ledgerline_query::{Timestamp, Trip};
 use regex::Regex;
 
+use super::row::{Fault, RowReader};
 use super::table::Row;
 use super::{Recipe, Table};
 use crate::text::clock::{Hint, Order, Written, instant, own_offset, timestamp, wall_text};
@@ -81,10 +82,28 @@ fn zone_of(city: &str) -> Option<&'static str> {
     ZONES.iter().find(|(_, cities)| cities.iter().any(|it| it == city)).map(|(zone, _)| zone.as_str())
 }
 
-/// Whether a trip's start is known to be what its city's clocks showed.
-pub fn is_local(trip: &Trip) -> bool {
-    let in_utc = format!("{}Z", wall_text(instant(trip.started_at)));
-    zone_of(&trip.city).is_some_and(|zone| timestamp(&in_utc, Order::Month, Hint::Zone(zone)) == Ok(trip.started_at))
+/// A trip's start on its driver's clock, where its row names a zone of its own. One that is not its city's is the phone's or a
+/// server's, or else the trip was in another city. Only the driver can tell which, unless it is UTC.
+pub fn local_start(RowReader { table, row, recipe }: &RowReader, trip: &Trip) -> Result<Timestamp, Fault> {
+    let (start, source) = (trip.started_at, &recipe.fields["started_at"]);
+    // A time with no offset is as the clock showed it, in any zone.
+    let moves_it =
+        |it: &&String| !table.cell(row, it).is_empty() && own_offset(recipe.cell(table, row, recipe.timed())).is_some();
+    let Some(column) = source.zone_column.as_ref().filter(moves_it) else { return Ok(start) };
+    let shown_in = |zone| timestamp(&format!("{}Z", wall_text(instant(start))), Order::Month, Hint::Zone(zone));
+    let (named, city) = (table.cell(row, column), &trip.city);
+    let in_city = zone_of(city).map(shown_in).transpose()?;
+    let why = match (in_city, source.zone.as_deref().filter(|it| !it.is_empty()), start.offset_minutes() == 0) {
+        (Some(local), ..) if local.offset_minutes() == start.offset_minutes() => return Ok(start),
+        (None, _, false) => return Ok(start),
+        (_, Some(told), _) => return Ok(shown_in(told)?),
+        (Some(local), None, true) => return Ok(local),
+        (Some(_), None, false) => {
+            format!("\"{named}\" is not the time zone of {city}, so the trip may be from another city")
+        }
+        (None, None, true) => format!("\"{named}\" is in UTC, and the time zone is not known"),
+    };
+    Err(Fault::from(why).under(Some(column), "started_at"))
 }
 
 /// The zones of a table's cities, if it has some and all are known.

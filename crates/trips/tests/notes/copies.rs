@@ -90,3 +90,10 @@ fn of_two_copies_the_one_in_its_citys_zone_gives_the_time() {
         }
     }
 }
+
+#[test]
+fn of_two_copies_with_no_id_the_one_in_its_citys_zone_is_kept() {
+    let copies = json!([{"hour": 15, "id": null, "timezone": "America/Denver"}, {"hour": 15, "id": null}]);
+    let read = trips(&[&activities(copies)], json!({}));
+    assert_eq!(Vec::from_iter(read.iter().map(|it| it.started_at.offset_minutes())), [-300]);
+}

@@ -59,3 +59,22 @@ fn a_drivers_own_word_for_a_delivery_gives_way_to_an_answer_that_has_no_gaps_to_
     assert_eq!(of_apps(&["DoorDash,delivery"], said.clone()), Ok(vec![Service::Grocery]));
     assert_eq!(of_apps(&["DoorDash,delivery", "DoorDash,"], said), Ok(vec![Service::Delivery, Service::Grocery]));
 }
+
+#[test]
+fn an_app_that_is_written_only_where_a_day_begins_or_it_changes_is_carried_down() {
+    // Where there is none, the driver has said that it is Uber.
+    let platforms = |days: [[&str; 3]; 2]| {
+        let rows = days.as_flattened().iter().enumerate().map(|(at, app)| {
+            let date = if at % 3 == 0 { format!("2024-06-{}", 13 + at) } else { String::new() };
+            format!("{date},{}:05,20,4,{}.25,{app}", 13 + at, 8 + at * at)
+        });
+        let text = Vec::from_iter([format!("{HEADINGS},App")].into_iter().chain(rows)).join("\n");
+        let named = days.as_flattened().iter().map(|it| if it.is_empty() { "uber" } else { it });
+        let said = json!({"service": {"by_app": Value::from_iter(named.map(|it| (it, "delivery")))}});
+        Vec::from_iter(trips(&[&text], said).into_iter().map(|it| it.platform)).join(" ")
+    };
+    assert_eq!(platforms([["Lyft", "", ""], ["DoorDash", "", ""]]), "lyft lyft lyft doordash doordash doordash");
+    assert_eq!(platforms([["Lyft", "DoorDash", ""], ["Lyft", "", ""]]), "lyft doordash doordash lyft lyft lyft");
+    assert_eq!(platforms([["Lyft", "", ""], ["", "Lyft", ""]]), "lyft uber uber uber lyft uber");
+    assert_eq!(platforms([["Lyft", "", "Lyft"], ["Lyft", "", ""]]), "lyft uber lyft lyft uber uber");
+}

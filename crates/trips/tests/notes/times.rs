@@ -149,3 +149,21 @@ fn a_start_that_is_worked_out_across_a_change_of_clocks_is_what_the_clock_showed
     let twice = ["Date,Dropoff Time,Minutes,Miles,Pay", "2024-11-03,1:10 AM,25,4,8", "2024-11-04,1:10 AM,20,5,9"];
     assert!(format!("{:?}", read(&twice, json!({})).unwrap_err()).contains("its start is not known"));
 }
+
+#[test]
+fn an_activity_in_another_zone_than_its_citys_is_saved_only_on_the_drivers_word() {
+    let starts = |zones: [&str; 2], said: Value| {
+        let imported = read(&[&activities(json!(zones.map(|it| json!({"timezone": it}))))], said).unwrap();
+        let starts = imported.trips.iter().map(|it| it.started_at.local().format("%R").to_string());
+        Vec::from_iter(starts.chain(imported.skipped.into_iter().map(|it| it.reason)))
+    };
+    let moved = ["America/Winnipeg", "America/New_York"];
+    let why = "timezone: \"America/New_York\" is not the time zone of chicago, so the trip may be from another city";
+    assert_eq!(starts(moved, json!({})), ["10:00", why]);
+    assert_eq!(starts(moved, in_chicago()), ["10:00", "11:00"]);
+    assert_eq!(starts(moved, json!({"started_at": {"zone": "America/New_York"}})), ["10:00", "12:00"]);
+    assert_eq!(starts(["UTC"; 2], json!({})), ["10:00", "11:00"]);
+
+    let why = "timezone: \"UTC\" is in UTC, and the time zone is not known";
+    assert_eq!(starts(["America/Toronto", "UTC"], json!({"city": {"value": "toronto"}})), ["11:00", why]);
+}
