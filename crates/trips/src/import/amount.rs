@@ -7,7 +7,7 @@ use regex::Regex;
 use serde::Deserialize;
 
 use super::Table;
-use crate::text::words::{is_plain_figure, looks, lower, says};
+use crate::text::words::{in_lower, is_plain_figure, looks, says};
 use crate::text::{embedded, pattern};
 
 const MOST_PLACES: usize = 18;
@@ -148,7 +148,9 @@ fn convert(text: &str, field: &str, unit: Option<&str>) -> Result<u128, String> 
     let digits = figures.fold(0, |number, digit| 10 * number + u128::from(digit - b'0'));
     let places = fraction.len() as u32;
     let (times, over) = match unit {
-        Some(unit) => unit_called(field, &lower(unit)).ok_or_else(|| format!("\"{unit}\" is not a unit for it"))?.is,
+        Some(unit) => {
+            in_lower(unit, |it| unit_called(field, it)).ok_or_else(|| format!("\"{unit}\" is not a unit for it"))?.is
+        }
         None if digits.is_multiple_of(10u128.pow(places)) => (1, 1),
         None => return Err(format!("\"{text}\" is not a whole number")),
     };

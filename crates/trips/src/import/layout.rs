@@ -154,7 +154,7 @@ impl Line<'_> {
         };
         self.is_called_total()
             || above.come_to(figures) && self.is_undated()
-            || self.row.cells.iter().any(|it| looks(it, "total")) && adds_up()
+            || adds_up() && self.row.cells.iter().any(|it| looks(it, "total"))
     }
 
     fn is_blank(&self) -> bool {
@@ -175,16 +175,17 @@ impl Line<'_> {
     /// Its text, if that is all words, or if it is no trip and has words where a trip has figures.
     fn caption(&self) -> Option<String> {
         let filled = Vec::from_iter(self.row.cells.iter().map(String::as_str).filter(|it| !it.is_empty()));
-        let is_figure = |cell: &&str| {
-            cell.starts_with('#') || is_amount(cell) || looks(&respelt(cell), "date") || time_of_day(cell).is_some()
+        let is_time = |cell: &&str| looks(&respelt(cell), "date") || time_of_day(cell).is_some();
+        // An amount is far quicker to tell than a time, and nearly every row has one.
+        let has_figures =
+            filled.iter().rev().any(|it| it.starts_with('#') || is_amount(it)) || filled.iter().any(is_time);
+        let has_words = || {
+            let fields = SUMMED.iter().chain(&["started_on", "started_at", "ended_at"]);
+            let worded = fields.map(|it| self.cell(it)).filter(|it| looks(it, "worded") && !is_time(it)).count();
+            // Headings may have the hour at which a shift began.
+            worded > 0 && self.times() == 0 || worded >= FEWEST_COLUMNS
         };
-        let is_worded =
-            |cell: &str| looks(cell, "worded") && !looks(&respelt(cell), "date") && time_of_day(cell).is_none();
-        let fields = SUMMED.iter().chain(&["started_on", "started_at", "ended_at"]);
-        let worded = fields.filter(|it| is_worded(self.cell(it))).count();
-        // Headings may have the hour at which a shift began.
-        let has_words = worded > 0 && self.times() == 0 || worded >= FEWEST_COLUMNS;
-        let is_caption = !filled.iter().any(is_figure) || has_words && self.is_blank() && !self.is_called_total();
+        let is_caption = !has_figures || self.is_blank() && has_words() && !self.is_called_total();
         is_caption.then(|| filled.join(" "))
     }
 }

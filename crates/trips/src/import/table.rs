@@ -1,6 +1,7 @@
 //! A file as rows of text, whether it was CSV or JSON.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::iter::from_fn;
 use std::sync::LazyLock;
 
 use foldhash::HashMap;
@@ -16,7 +17,7 @@ use crate::text::clock::{Written, time_of_day};
 use crate::text::header::{self, Header};
 use crate::text::pattern;
 use crate::text::quoting::Quoting;
-use crate::text::words::{is_amount, looks, lower, words};
+use crate::text::words::{in_lower, is_amount, looks, words};
 
 pub const MOST_COLUMNS: usize = 1000;
 
@@ -31,10 +32,8 @@ pub struct Table {
     /// The file's name, without its folder.
     pub(super) file: String,
     pub(super) header: Vec<String>,
-    /// Where each heading is, in lower case.
+    /// Where each heading is, in lower case and as the file spells it.
     positions: HashMap<String, Vec<usize>>,
-    /// The lower case of each heading that the file has.
-    spellings: HashMap<String, String>,
     pub(super) rows: Vec<Row>,
     /// The rows that add up others.
     pub(super) totals: Vec<Row>,
@@ -75,16 +74,10 @@ pub struct Place {
 
 impl Table {
     /// One with no rows yet. A column that has no heading is called by its number.
-    pub(super) fn new(file: &str, mut header: Vec<String>) -> Self {
-        let mut positions = HashMap::<_, Vec<_>>::default();
-        for (at, name) in header.iter_mut().enumerate() {
-            if name.is_empty() {
-                *name = format!("column {}", at + 1);
-            }
-            positions.entry(name.to_lowercase()).or_default().push(at);
-        }
-        let spellings = header.iter().map(|it| (it.clone(), it.to_lowercase())).collect();
-        Self { file: file.into(), header, positions, spellings, ..Self::default() }
+    pub(super) fn new(file: &str, header: Vec<String>) -> Self {
+        let named = |(at, name): (usize, String)| if name.is_empty() { format!("column {}", at + 1) } else { name };
+        let header = Vec::from_iter(header.into_iter().enumerate().map(named));
+        Self { file: file.into(), positions: positions_in(&header), header, ..Self::default() }
     }
 
     /// Reads CSV with a header, or a JSON list of objects, which may be the `results` of an object.
@@ -105,8 +98,8 @@ impl Table {
 
     fn positions(&self, column: &str) -> &[usize] {
         // Mostly it is spelt as in the header.
-        let spelt = self.spellings.get(column).map_or_else(|| lower(column), |it| it.into());
-        self.positions.get(&*spelt).map_or(&[], Vec::as_slice)
+        let found = self.positions.get(column).or_else(|| in_lower(column, |it| self.positions.get(it)));
+        found.map_or(&[], Vec::as_slice)
     }
 
     pub(super) fn find(&self, column: &str) -> Option<usize> {
@@ -132,8 +125,8 @@ impl Table {
             let cell = cell(&mut row.cells).unwrap_or_default();
             row.cells.insert(at, cell);
         }
-        self.positions.entry(heading.to_lowercase()).or_default().push(at);
         self.header.push(heading);
+        self.positions = positions_in(&self.header);
     }
 
     pub(super) fn check_single(&self, column: &str) -> Result<(), ImportError> {
@@ -179,8 +172,10 @@ impl Table {
         let text = text.replace('\n', "\r\n");
         let mut builder = csv::ReaderBuilder::new();
         builder.delimiter(separator).terminator(csv::Terminator::Any(b'\n')).has_headers(false).flexible(true);
-        let cells = |record: csv::StringRecord| Vec::from_iter(record.iter().map(|it| without_returns(trim(it))));
-        let mut records = builder.from_reader(text.as_bytes()).into_records().map(|record| record.map(cells));
+        let cells = |record: &csv::StringRecord| Vec::from_iter(record.iter().map(|it| without_returns(trim(it))));
+        let (mut reader, mut record) = (builder.from_reader(text.as_bytes()), csv::StringRecord::new());
+        let mut records =
+            from_fn(|| reader.read_record(&mut record).map(|has| has.then(|| cells(&record))).transpose());
         let header = records.next().transpose()?.unwrap_or_default();
         check_columns(header.len())?;
         let mut table =
@@ -191,7 +186,8 @@ impl Table {
                 continue;
             }
             for mark in [".", ","] {
-                if !table.marks.contains(mark) && cells.iter().any(|it| it.contains(mark) && FRACTION.is_match(it)) {
+                let shows_it = |cell: &String| cell.as_bytes().contains(&mark.as_bytes()[0]) && FRACTION.is_match(cell);
+                if !table.marks.contains(mark) && cells.iter().any(shows_it) {
                     table.marks.insert(mark.into());
                 }
             }
@@ -264,6 +260,14 @@ impl Table {
         }
         Ok(table)
     }
+}
+
+fn positions_in(header: &[String]) -> HashMap<String, Vec<usize>> {
+    let mut positions = HashMap::<_, Vec<_>>::default();
+    header.iter().enumerate().for_each(|(at, name)| positions.entry(name.to_lowercase()).or_default().push(at));
+    let spelt = Vec::from_iter(header.iter().map(|name| (name.clone(), positions[&name.to_lowercase()].clone())));
+    positions.extend(spelt);
+    positions
 }
 
 fn without_returns(cell: &str) -> String {

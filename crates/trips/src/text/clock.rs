@@ -2,7 +2,7 @@
 
 use std::sync::LazyLock;
 
-use chrono::{DateTime, Datelike, FixedOffset, NaiveDate, NaiveDateTime, Offset, TimeZone, Weekday};
+use chrono::{DateTime, Datelike, FixedOffset, NaiveDate, NaiveDateTime, Offset, TimeZone, Timelike, Weekday};
 use chrono_tz::{TZ_VARIANTS, Tz};
 use ledgerline_query::Timestamp;
 use regex::Regex;
@@ -220,6 +220,9 @@ pub fn time_of_day(text: &str) -> Option<i64> {
     static MEMO: LazyLock<Memo<Option<i64>>> = LazyLock::new(Memo::default);
     if is_plain_figure(text) {
         return None;
+    }
+    if let Some((wall, _)) = TIME.is_match(text).then(|| parts_of(text)).flatten() {
+        return Some(wall.num_seconds_from_midnight().into());
     }
     MEMO.of(text, || {
         let text = respelt(text);

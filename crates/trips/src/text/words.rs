@@ -1,6 +1,5 @@
 //! What headings and cells look like, by the patterns of `recipes/`.
 
-use std::borrow::Cow;
 use std::sync::LazyLock;
 
 use foldhash::HashMap;
@@ -67,13 +66,12 @@ fn compiled(patterns: &HashMap<String, String>) -> HashMap<&str, Regex> {
     patterns.iter().map(|(name, text)| (name.as_str(), pattern(text))).collect()
 }
 
-/// Most cells are figures, which need no copy.
-pub fn lower(text: &str) -> Cow<'_, str> {
-    if text.bytes().all(|it| it.is_ascii() && !it.is_ascii_uppercase()) {
-        text.into()
-    } else {
-        text.to_lowercase().into()
-    }
+/// Reads a text in lower case. That is done to every cell, so a short one is not copied to the heap.
+pub fn in_lower<T>(text: &str, read: impl FnOnce(&str) -> T) -> T {
+    let mut room = [0; 64];
+    let Some(copy) = room.get_mut(..text.len()).filter(|_| text.is_ascii()) else { return read(&text.to_lowercase()) };
+    copy.iter_mut().zip(text.bytes()).for_each(|(to, from)| *to = from.to_ascii_lowercase());
+    read(str::from_utf8(copy).expect("it is ASCII"))
 }
 
 /// Whether it has only digits, marks and dollar signs, as most amounts have.
@@ -101,7 +99,7 @@ pub fn says(heading: &str, what: &str) -> bool {
 
 /// Whether a cell fits a pattern of `cells.json`.
 pub fn looks(cell: &str, what: &str) -> bool {
-    LOOKS[what].is_match(&lower(cell))
+    in_lower(cell, |cell| LOOKS[what].is_match(cell))
 }
 
 /// Whether a cell is a number, or has dollars in it. 5pm is none.
