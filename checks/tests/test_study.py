@@ -78,6 +78,26 @@ def test_errors_clustered_by_city_are_statsmodels(binary, tmp_path):
     assert fit["se_type"] == "city" and fit["n"] > 5000
 
 
+def test_many_uploads_of_nine_drivers_are_not_enough_for_a_first_study_or_a_later_one(binary, tmp_path):
+    path, study = tmp_path / "trips.csv", tmp_path / "study.toml"
+    study.write_text('[[question]]\nname = "Trips"\nsql = "SELECT count(*) FROM trips"\n')
+    with Network.up(binary, tmp_path, Settings(nodes=4, has_default_charter=True, **DEFAULT_RULES)) as network:
+
+        def upload(drivers, seed):
+            network.lines("synth", "--rows=1", f"--seed={seed}", "--out", path)
+            header, row = path.read_text().splitlines()
+            path.write_text("\n".join([header, *(f"{driver},{row.partition(',')[2]}" for driver in drivers)]))
+            network.lines("load", path)
+
+        for seed in [0, 10]:
+            upload(range(9), seed + 1)
+            upload(range(9), seed + 2)
+            refused = network.run("study", study)
+            assert (refused.returncode, network.lines("review")) == (3, []) and "at most 9 drivers" in refused.stdout
+            upload([9], seed + 3)
+            assert [it["event"] for it in studies.run(network, study)] == ["done"]
+
+
 def test_a_study_is_sent_only_with_ten_uploads_and_each_question_of_a_cancelled_one_is_refused(studied):
     network, _, _, lines = studied
     path = network.folder / "newcomers.csv"

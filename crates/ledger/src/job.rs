@@ -166,6 +166,15 @@ impl Jobs {
         self.extension.used_up.last
     }
 
+    /// How many drivers a study of the whole pool could count, if they are known to be under the version gap.
+    pub fn few_unused_drivers(&self, parameters: &Parameters) -> Option<u32> {
+        let UsedUp { last, contributors } = &self.extension.used_up;
+        let since_edition = Some(&self.versions.contributors).filter(|_| self.versions.last_made().0 <= last.position);
+        let known = contributors.as_ref().or(since_edition)?;
+        let lacking = known.lacking(parameters).max(self.lacking_unreserved(Some(known), parameters));
+        (lacking > 0).then(|| parameters.version_gap - lacking as u32)
+    }
+
     /// The groups' latest list. It is in force once a weekly edition has been made, or at once if no city was small.
     pub fn small_cities(&self) -> &SmallCityList {
         &self.extension.weeks.latest

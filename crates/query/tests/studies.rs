@@ -100,6 +100,20 @@ fn a_reviewer_reads_each_question_whole_with_no_alias_no_formula_and_no_letter()
     assert!(!text.contains(['*', '/', '_']) && !text.contains("mount A"), "{text}");
 }
 
+#[test]
+fn a_reviewer_is_not_told_of_a_scale_or_a_term_that_the_formula_lacks() {
+    let read = |formula: &str| {
+        let study = study_of(&format!("{}se = \"city\"", file(&[formula]))).unwrap();
+        Plan::to_run(&schema(4), &study, 2).unwrap().description().remove(0)
+    };
+    let text = read("log(base_pay_cents) ~ duration_s");
+    assert!(text.contains("where the logarithm of the base pay is known."), "{text}");
+    assert!(text.contains("depends on the duration in seconds.") && text.contains("each city's number"), "{text}");
+    for formula in ["tip_cents ~ duration_s + city", "tip_cents ~ duration_s | city"] {
+        assert!(read(formula).contains("the duration in seconds and the city"), "{}", read(formula));
+    }
+}
+
 fn planned(texts: &[&str]) -> Arc<Study> {
     let plan = Plan::to_run(&schema(4), &study_of(&file(texts)).unwrap(), 2).unwrap();
     if let Analysis::Study(study) = plan.analysis() { study.clone() } else { panic!("it is a study") }
@@ -136,6 +150,13 @@ fn so_is_a_key_with_too_many_levels() {
     let said = advice(&["tip_cents ~ service + factor(minute(started_at))"], 30);
     assert!(said[0].contains("minute(started_at)") && said[0].contains("60 levels"), "{said:?}");
     assert_eq!(advice(&["tip_cents ~ service"], 30), [""]);
+}
+
+#[test]
+fn the_cells_that_a_where_leaves_out_do_not_make_a_table_thin() {
+    let table = format!("SELECT city, count(*) FROM trips WHERE city = '{}' GROUP BY 1", schema(4).cities()[0]);
+    assert_eq!(advice(&[&table], 1000), [""]);
+    assert_ne!(advice(&[&table], 5), [""]);
 }
 
 #[test]

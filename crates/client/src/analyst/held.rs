@@ -55,6 +55,10 @@ pub async fn held_because(replica: &Replica, current: &Snapshot, job: &Job) -> O
         let needed = network.parameters().version_gap as usize;
         reason +=
             &format!("; only {} of the {needed} drivers needed have contributed since the last", needed - wait.lacking);
+        let is_lone = |job: &Job| job.stage == Stage::Waiting && !job.request.declaration.is_standard();
+        if current.state.reserves_drivers(network) && current.state.jobs().open().iter().any(is_lone) {
+            reason += "; an approved job counts no driver who is reserved for samples, and can hold the others up for six hours";
+        }
         if is_quiet {
             let quiet = roughly(now_ms - wait.contributed_ms);
             reason += &format!("; nobody has for {quiet}, so the pool may have stopped growing");

@@ -71,6 +71,9 @@ pub enum Futile {
         "it could count at most {0} uploads, and each figure needs those of {1} drivers. Ask once more drivers have uploaded"
     )]
     TooFew(u64, u32),
+    /// It has uploads enough, but they are those of no more drivers than the first number.
+    #[error("it could count at most {0} drivers, and each figure needs {1}. Ask once more drivers have uploaded")]
+    TooFewDrivers(u32, u32),
     /// Its bounds on `saved_at` leave out all the new ones.
     #[error("it could count no upload: none that is not used up was saved {0}. Widen its days")]
     OutOfBounds(Days),
@@ -114,7 +117,9 @@ impl Futile {
             (0, _) => Err(Self::UsedUp(since)),
             _ if !(begin_in_time && go_on_till_then) => Err(Self::OutOfBounds(days)),
             _ => enough(if days == Days::ALL { uploads } else { uploads.min(on_its_days) }),
-        }
+        }?;
+        let drivers = state.jobs().few_unused_drivers(network.parameters()).filter(|&it| it < needed);
+        drivers.map_or(Ok(()), |drivers| Err(Self::TooFewDrivers(drivers, needed)))
     }
 }
 
@@ -140,7 +145,7 @@ fn countable(network: &Network, current: &Snapshot, plan: &Plan) -> Extent {
 pub struct Outlook {
     /// The question's.
     pub name: String,
-    /// How many cells it has. A regression has one.
+    /// How many cells its `WHERE` leaves it. A regression has one.
     pub cells: usize,
     /// About how many of them would show all their figures. There is no guess for a question about drivers.
     pub likely_shown: Option<usize>,
@@ -156,13 +161,13 @@ impl Outlook {
         let (Analysis::Study(study), None) = (plan.analysis(), plan.revision()) else { return Vec::new() };
         let Extent { logbooks, rows, .. } = countable(network, current, plan);
         let guesses = study.guesses(NewLogbooks { count: logbooks, rows }, network.parameters().min_drivers);
-        let outlook = |((name, cells), Guess { whole_cells, is_thin, advice }): ((&String, usize), Guess)| Self {
+        let outlook = |(name, Guess { cells, whole_cells, is_thin, advice }): (&String, Guess)| Self {
             name: name.clone(),
             cells,
             likely_shown: whole_cells,
             likely_thin: is_thin,
             advice,
         };
-        study.names().iter().zip(study.cells()).zip(guesses).map(outlook).collect()
+        study.names().iter().zip(guesses).map(outlook).collect()
     }
 }

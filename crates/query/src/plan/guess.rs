@@ -6,6 +6,8 @@ use crate::{Expr, NewLogbooks};
 /// A guess at what comes of one question.
 #[derive(Clone, Debug)]
 pub struct Guess {
+    /// How many cells its `WHERE` leaves it. A regression has one.
+    pub cells: usize,
     /// See [`Course::whole_cells`].
     pub whole_cells: Option<usize>,
     /// Whether that is under half of them.
@@ -23,11 +25,16 @@ impl Study {
             let courses = self.courses(|own| own.iter().map(|&at| drivers[at]).sum::<f64>() >= needed.into());
             Vec::from_iter(courses.iter().map(Course::whole_cells))
         };
-        let cells = Vec::from_iter(self.cells());
-        let is_thin = |shown: &[Option<usize>], at: usize| shown[at].is_some_and(|it| 2 * it < cells[at]);
+        let at_best = self.courses(|_| true);
+        let cells = Vec::from_iter(at_best.iter().zip(self.cells()).map(|(it, all)| it.whole_cells().unwrap_or(all)));
+        let is_thin = |shown: &[Option<usize>], at: usize| shown[at].is_some_and(|it| 2 * it < cells[at].max(1));
         let as_asked = shown(&[]);
-        let guess =
-            |at: usize| Guess { whole_cells: as_asked[at], is_thin: is_thin(&as_asked, at), advice: Vec::new() };
+        let guess = |at: usize| Guess {
+            cells: cells[at],
+            whole_cells: as_asked[at],
+            is_thin: is_thin(&as_asked, at),
+            advice: Vec::new(),
+        };
         let mut guesses = Vec::from_iter((0..cells.len()).map(guess));
         if !guesses.iter().any(|it| it.is_thin) {
             return guesses;

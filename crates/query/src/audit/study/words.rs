@@ -164,7 +164,13 @@ impl<'a> Glossary<'a> {
                 scale => format!("{} over {scale}", self.amount(of)),
             }
         }));
-        terms.extend((0..regression.factors()).map(|factor| self.key(regression.factor(factor))));
+        let is_term = |&factor: &usize| {
+            let factor = Some(factor);
+            factor != regression.clusters
+                || factor == regression.absorbed
+                || regression.blocks.iter().any(|block| block.factor == factor)
+        };
+        terms.extend((0..regression.factors()).filter(is_term).map(|factor| self.key(regression.factor(factor))));
         terms.extend(regression.absorbs_drivers.then(|| "the driver".into()));
         terms.extend((terms.len() == 1).then(|| "a constant".into()));
         let intercept = match regression.absorbed {
@@ -176,7 +182,7 @@ impl<'a> Glossary<'a> {
             StandardErrors::Classical => "",
             StandardErrors::Hc1 => " For robust errors it does the same for each of them times the residual.",
             StandardErrors::City => {
-                " For clustered errors it publishes each city's total of each of them times the residual."
+                " For clustered errors it publishes each city's number of trips, and its totals of each of them, alone and times the residual."
             }
             StandardErrors::Cluster => {
                 " For clustered errors it does the same for each driver's total of each of them times the residual, \
@@ -284,6 +290,8 @@ impl<'a> Glossary<'a> {
 
     fn subject(&mut self, subject: &Subject) -> String {
         match (subject, self.source.subquery) {
+            // A condition can only ask whether there is one, so its scale is nothing to the reader.
+            (Subject::Number(Expr::Log(inner)), _) => format!("the logarithm of {}", self.amount(inner)),
             (Subject::Number(of), _) => self.amount(of),
             (Subject::Scale(Scale::City), _) => "the city".into(),
             (Subject::Scale(Scale::Attribute(attribute)), _) => noun(*attribute).into(),
