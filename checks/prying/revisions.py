@@ -5,27 +5,34 @@ Without the rule, further questions are a study of their own: audited alone, and
 
 import json
 from collections.abc import Callable
+from fractions import Fraction
 from pathlib import Path
+from typing import Any
 
 from checker.network import Settings
 
 from . import campaign
 from .analyst import Analyst, Held
 from .mixtures import ON_BIG, PAY, TOTAL, plant, regulars
-from .pool import BIG, SMALL
+from .pool import BIG, OTHER_CITY, SMALL
 
 
 class Study:
     def __init__(self, analyst: Analyst) -> None:
         self.analyst, self.again = analyst, list[str]()
 
-    def row(self, sql: str) -> list[int]:
+    def answer(self, **question: str) -> dict[str, Any]:
         """Asks one question, as a revision of the first."""
         path = self.analyst.network.folder / "study.toml"
-        path.write_text(f'[[question]]\nname = "Only"\nsql = {json.dumps(sql)}\n')
-        answer = self.analyst.ask("study", str(path), *self.again, is_approved=True)
+        lines = (f"{key} = {json.dumps(text)}\n" for key, text in question.items())
+        path.write_text('[[question]]\nname = "Only"\n' + "".join(lines))
+        answer: dict[str, Any] = self.analyst.ask("study", str(path), *self.again, is_approved=True)
         if self.analyst.network.settings.has_editions:
             self.again = [f"--again={answer['job']}"]
+        return answer
+
+    def row(self, sql: str) -> list[int]:
+        answer = self.answer(sql=sql)
         if not answer["rows"]:
             raise Held("it is withheld")
         return list(answer["rows"][0])
@@ -62,11 +69,21 @@ def counts_on_either_side_of_a_median(study: Study) -> bool:
     return (median, study.row(below)[0]) == (700, (count + 1) // 2)
 
 
+def a_fit_less_the_same_with_errors_by_city(study: Study) -> bool:
+    """Those errors leave out a thin city, though the formula names none."""
+    study.analyst.pool.contribute(regulars(study.analyst) + regulars(study.analyst, city=OTHER_CITY))
+    lone = plant(study.analyst, city="akron")
+    fits = [study.answer(formula=f"{PAY} ~ 1", se=errors) for errors in ["classical", "city"]]
+    whole, part = (fit["n"] * Fraction(fit["coef"]["(Intercept)"]) for fit in fits)
+    return bool(whole - part == lone.base_pay_cents)
+
+
 ATTACKS = [
     a_study_less_its_revision,
     one_revision_less_the_next,
     the_same_total_after_a_newcomer,
     counts_on_either_side_of_a_median,
+    a_fit_less_the_same_with_errors_by_city,
 ]
 
 

@@ -9,6 +9,7 @@ COURSES = {
     revisions.one_revision_less_the_next: ("ANSWERED ANSWERED ANSWERED", "held: it is withheld"),
     revisions.the_same_total_after_a_newcomer: ("ANSWERED ANSWERED", "it ran to its end"),
     revisions.counts_on_either_side_of_a_median: ("ANSWERED AIMED", "held: in the question"),
+    revisions.a_fit_less_the_same_with_errors_by_city: ("ANSWERED ANSWERED", "it ran to its end"),
 }
 
 
