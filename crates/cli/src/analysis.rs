@@ -182,19 +182,7 @@ impl Rejoin {
         let (client, output) = (home.client(&anonymous()), options.output());
         let work = async {
             client.ready().await;
-            let unknown = || {
-                Failure::BadInput(format!(
-                    "the log has no job {}. If its question timed out on the way, run this with the folder that asked it, which sends it again",
-                    self.job
-                ))
-            };
-            let untaken = |why| {
-                let reason = format!("the log has not taken its request: {why}");
-                output.record(&json!({"event": "refused", "reason": reason}));
-                Failure::Refused(reason)
-            };
-            let Listed { question, is_interim, .. } =
-                client.rejoin(&home, self.job).await.map_err(untaken)?.ok_or_else(unknown)?;
+            let Listed { question, is_interim, .. } = rejoin(&client, &home, self.job, output).await?;
             let awaited = Awaited { is_interim };
             follow(&client, None, (self.job, &question), Some(awaited), output)
                 .await
@@ -202,6 +190,21 @@ impl Rejoin {
         };
         finish(options, &home, &client, Sent::Request(self.job), options.within(PATIENCE, "", work).await).await
     }
+}
+
+/// A job that the log has, or takes now that this folder sends its request again.
+pub(crate) async fn rejoin(client: &Client, home: &Home, job: JobId, output: Output) -> Result<Listed, Failure> {
+    let unknown = || {
+        Failure::BadInput(format!(
+            "the log has no job {job}. If its question timed out on the way, run this with the folder that asked it, which sends it again"
+        ))
+    };
+    let untaken = |why| {
+        let reason = format!("the log has not taken its request: {why}");
+        output.record(&json!({"event": "refused", "reason": reason}));
+        Failure::Refused(reason)
+    };
+    client.rejoin(home, job).await.map_err(untaken)?.ok_or_else(unknown)
 }
 
 impl Asking {
@@ -236,7 +239,7 @@ impl Asking {
             let drops_thin = is_reviewed && matches!(self.thin, Some(Remedy::Drop));
             let question = if drops_thin { question.clone().dropping_thin() } else { question.clone() };
             if self.explain {
-                return explain(&client, &question, version, output)
+                return explain(&client, key.public(), &question, version, output)
                     .await
                     .map_err(|why| refuse(why, &question, output));
             }

@@ -44,7 +44,7 @@ pub enum Command {
     },
     /// Print what a charter or a draft says
     Show { file: PathBuf },
-    /// Make a folder for `--network`, with a copy of a charter and new keys for an analyst and a driver
+    /// Make a folder for `--network`, with a copy of a charter and keys for an analyst and a driver. Keys that it has are kept
     Adopt { charter: PathBuf, dir: PathBuf },
 }
 

@@ -47,11 +47,13 @@ fn rows(text: &str) -> Result<Rows, std::num::ParseIntError> {
 impl Contribute {
     pub async fn run(self, options: &Options) -> anyhow::Result<()> {
         let home = options.home()?;
-        let loader = own_loader(&home, self.key.clone())?;
         if self.dry_run {
-            let schema = home::trial_schema(loader.client(), options.timeout).await;
+            // A driver may try a file before joining. A key that is named is tried too.
+            self.key.clone().map(|key| own_loader(&home, Some(key))).transpose()?;
+            let schema = home::trial_schema(&home.client(&home::anonymous()), options.timeout).await;
             return Ok(self.rehearse(&schema, options.output())?);
         }
+        let loader = own_loader(&home, self.key.clone())?;
         loader.prepare_for("");
         let (schema, options) = &learn_schema(&loader, options).await?;
         let Some(Imported { trips, places, origin, .. }) = self.mapping.read(&self.files, schema, options.output())?

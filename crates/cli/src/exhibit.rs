@@ -11,7 +11,8 @@ use ledgerline_ledger::JobId;
 use serde_json::json;
 
 use crate::analysis::{date, parse_job, show, show_coefficients, show_refusal};
-use crate::home::anonymous;
+use crate::export::quoted;
+use crate::home::{anonymous, charter_path};
 use crate::jobs::words;
 use crate::output::plain;
 use crate::{Failure, Options};
@@ -43,7 +44,8 @@ pub struct Verify {
 
 impl Export {
     pub async fn run(self, options: &Options) -> anyhow::Result<()> {
-        let (client, output, job) = (options.home()?.client(&anonymous()), options.output(), self.job);
+        let (home, output, job) = (options.home()?, options.output(), self.job);
+        let client = home.client(&anonymous());
         let fetching = async {
             if client.ready().await.state.series(&job).is_some() {
                 return Some(Err(Refused::Stands));
@@ -63,9 +65,10 @@ impl Export {
                 }
             })?;
         files::replace(&self.out, &bytes)?;
-        options.home()?.remember(&client);
+        home.remember(&client);
         output.record(&json!({"event": "exported", "job": job.to_string(), "bytes": bytes.len()}));
-        output.say(format!("Anybody who has the charter can now run: ledgerline verify {}", self.out.display()));
+        let [file, charter] = [self.out, charter_path(home.path())].map(|it| quoted(&it.to_string_lossy()));
+        output.say(format!("Anybody who has the charter can now run: ledgerline verify {file} --charter {charter}"));
         Ok(())
     }
 }
@@ -74,13 +77,16 @@ impl Verify {
     pub fn run(self, options: &Options) -> anyhow::Result<()> {
         let network = match &self.charter {
             Some(charter) => Arc::new(files::read_charter(charter).map_err(Failure::bad_input)?),
+            None if options.network.is_none() => {
+                return Err(Failure::BadInput("say which network with --charter FILE, or --network DIR".into()).into());
+            }
             None => options.home()?.network().clone(),
         };
         let home = options.home().ok().filter(|home| home.network().id() == network.id());
         let known = || home.map_or(GroupKey(network.charter().council_key), |home| home.council_key());
         let trusted = self.council_key.unwrap_or_else(known);
         let (output, name) = (options.output(), self.file.display());
-        let bytes = std::fs::read(&self.file).map_err(|error| Failure::BadInput(format!("{name}: {error}")))?;
+        let bytes = files::read_as(&self.file, Ok).map_err(Failure::bad_input)?;
         let Shown { key, job, analyst, question, answered_ms, caveats, answer, superseded } =
             Exhibit::verify(&network, trusted, &bytes)
                 .map_err(|why| Failure::Refused(format!("{name} shows no answer: {}", plain(&why.to_string()))))?;

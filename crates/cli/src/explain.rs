@@ -9,8 +9,9 @@ use ledgerline_client::{
     ArchiveRead, Client, Futile, Listed, Outlook, Refused, Sampled, Standing, UsesUp, explanation, named_version,
     spending,
 };
+use ledgerline_committee::PublicKey;
 use ledgerline_engine::{Estimate, Job, Link, Pool, Terms};
-use ledgerline_ledger::{Answer, Extent, Partition, Position, Roster, State};
+use ledgerline_ledger::{Answer, Extent, Partition, Position, Rejection, Roster, State};
 use ledgerline_query::{Plan, Question, Refusal, date_of};
 use ledgerline_sharing::Digest;
 use serde_json::json;
@@ -26,6 +27,7 @@ const CORRECTION: [f64; 2] = [0.3, 10.0];
 
 pub(crate) async fn explain(
     client: &Client,
+    analyst: PublicKey,
     question: &Question,
     version: Option<Position>,
     output: Output,
@@ -52,6 +54,7 @@ pub(crate) async fn explain(
     );
     let (outlook, uses_up) =
         (Outlook::of(client.network(), &current, job.plan()), UsesUp::of(client.network(), state, job.plan()));
+    let unvouched = (!state.roster().is_analyst(&analyst)).then_some(Rejection::UnknownAnalyst);
     let futile = Futile::check(client.network(), &current, job.plan()).err().map(|why| why.to_string());
     let [unpacking, restoring] = [unpacking, restoring].map(|it| it.seconds * pace.unwrap_or(1.0));
     let since =
@@ -80,6 +83,7 @@ pub(crate) async fn explain(
         "sampled": question.frame().and_then(|frame| Sampled::of(client.network(), &current, frame)),
         "questions": outlook,
         "futile": futile,
+        "vouched": unvouched.is_none(),
         "implied_saved_at": since,
     }));
     lines.iter().for_each(|line| output.say(plain(line)));
@@ -132,6 +136,9 @@ pub(crate) async fn explain(
     match futile {
         Some(why) => output.say(format!("\nIt would be refused now, since {why}.")),
         None => show_outlook(&outlook, output),
+    }
+    if let Some(why) = unvouched {
+        output.say(format!("\nYou cannot ask it yet, since {why}. Have one vouch for: {analyst}"));
     }
     Ok(())
 }
@@ -226,7 +233,8 @@ fn show_outlook(outlook: &[Outlook], output: Output) {
         let shown = likely_shown.map(|it| it.to_string()).unwrap_or_default();
         vec![name.clone(), cells.to_string(), shown, if *likely_thin { "likely to be thin" } else { "" }.into()]
     };
-    output.say("\nA guess at what it would show. The log tells only how many uploads there are, and how long:\n");
+    output.say("\nA guess at what it would show. The log tells only how many uploads there are, and how long. So it takes them to be \
+         spread over all the charter's cities, platforms and services, and a pool that has only a few of those shows more:\n");
     output.table(&["question", "cells", "shown whole", ""], &Vec::from_iter(outlook.iter().map(row)));
     for Outlook { name, advice, .. } in outlook {
         advice.iter().for_each(|line| output.say(plain(&format!("For {name:?}: {line}"))));

@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
 use clap::Args;
+use ledgerline_client::files::read_as;
 use ledgerline_query::{Schema, Trip};
 use ledgerline_trips::import::{
     Export, File, ImportError, Imported, Payments, Place, Skipped, Source, dollars, import, is_workbook, oddity,
@@ -76,9 +77,9 @@ impl Mapping {
             let first = format!("{}: {why}. Nothing was sent", files[0].display());
             Failure::BadInput(Vec::from_iter([&first].into_iter().chain(advice).map(|line| plain(line))).join("\n"))
         };
-        let read = |file: &PathBuf| Ok((file.display().to_string(), std::fs::read(file)?));
-        let given: Vec<File> =
-            files.iter().map(read).collect::<std::io::Result<_>>().map_err(|why| unusable(&why, &[]))?;
+        let read = |file: &PathBuf| read_as(file, |bytes| Ok((file.display().to_string(), bytes)));
+        let unread = |why| Failure::BadInput(plain(&format!("{why}. Nothing was sent")));
+        let given: Vec<File> = files.iter().map(read).collect::<Result<_, _>>().map_err(unread)?;
         let is_plain = *self == Self::default() && files.len() == 1 && !is_workbook(&given[0].0, &given[0].1);
         if given.iter().any(|(_, bytes)| bytes.starts_with(b"PAR1")) {
             let why = "Parquet files are read one at a time and as they are, with no options that change them";

@@ -33,17 +33,28 @@ impl Deref for Home {
 impl Home {
     /// Reads the charter.
     pub fn open(path: &Path) -> anyhow::Result<Self> {
-        let advice = || format!("{} holds no network; start one with `ledgerline local up`", path.display());
+        let advice = || {
+            let ways = "start one with `ledgerline local up`, or take a charter with `ledgerline charter adopt`";
+            format!("{} holds no network; {ways}", path.display())
+        };
         home::Home::open(path).map(Self).map_err(Failure::bad_input).with_context(advice)
     }
 
-    /// Makes a folder for `network`, with new keys for an analyst and a driver.
+    /// Makes a folder for `network`, with keys for an analyst and a driver. What it has of those already is kept.
     pub fn create(path: &Path, network: &Network) -> anyhow::Result<Self> {
-        create_keys_folder(path)?;
-        for name in ["analyst", "driver"] {
-            files::create_key(&key_path(path, name)).map_err(Failure::bad_input)?;
+        let has_charter = charter_path(path).exists();
+        if has_charter && Self::open(path)?.network().id() != network.id() {
+            return Err(
+                Failure::BadInput(format!("{} holds another network; give a new folder", path.display())).into()
+            );
         }
-        files::create_charter(&charter_path(path), network)?;
+        create_keys_folder(path)?;
+        for key in ["analyst", "driver"].map(|name| key_path(path, name)).iter().filter(|key| !key.exists()) {
+            files::create_key(key).map_err(Failure::bad_input)?;
+        }
+        if !has_charter {
+            files::create_charter(&charter_path(path), network)?;
+        }
         Self::open(path)
     }
 

@@ -11,7 +11,7 @@ use ledgerline_query::{NamedQuestion, Question, Refusal};
 use serde_json::json;
 use tokio::time::{Instant, timeout, timeout_at};
 
-use crate::analysis::{date, kind_of, parse_job};
+use crate::analysis::{date, kind_of, parse_job, rejoin};
 use crate::home::anonymous;
 use crate::output::plain;
 use crate::{Failure, Options, Output};
@@ -103,17 +103,15 @@ impl Cancel {
         let (client, unsecured) = (home.client(&key), AtomicBool::new(false));
         let cancelling = async {
             client.ready().await;
-            client.cancel_telling(&key, job, |is| unsecured.store(is, Relaxed)).await
-        };
-        options.within_for_good(PATIENCE, AWAITED, &unsecured, cancelling).await?.map_err(
-            |rejection| match rejection {
-                Rejection::Repeated => Failure::Refused(format!("job {job} has already ended")),
-                Rejection::NotRunning => {
-                    Failure::BadInput(format!("{job} is not an open job; see `ledgerline jobs --open`"))
-                }
+            // Its request may still be on its way, and would run if that were not settled first.
+            rejoin(&client, &home, job, output).await?;
+            let cancelled = client.cancel_telling(&key, job, |is| unsecured.store(is, Relaxed)).await;
+            cancelled.map_err(|rejection| match rejection {
+                Rejection::Repeated | Rejection::NotRunning => Failure::Refused(format!("job {job} has already ended")),
                 other => Failure::Refused(other.to_string()),
-            },
-        )?;
+            })
+        };
+        options.within_for_good(PATIENCE, AWAITED, &unsecured, cancelling).await??;
         output.record(&json!({"event": "cancelled", "job": job.to_string()}));
         output.say(format!("Job {job} is cancelled."));
         Ok(())

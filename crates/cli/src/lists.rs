@@ -1,9 +1,10 @@
 //! The lists from which a schema is made.
 
+use std::io;
 use std::path::{Path, PathBuf};
 
 use clap::Args;
-use ledgerline_client::files::FileError;
+use ledgerline_client::files;
 use ledgerline_query::{Layout, Schema};
 use ledgerline_trips::{default_cities, default_platforms};
 
@@ -49,6 +50,6 @@ impl Lists {
 }
 
 fn read(file: &Path) -> Result<Vec<String>, Failure> {
-    let text = std::fs::read_to_string(file).map_err(FileError::at(file)).map_err(Failure::bad_input)?;
+    let text = files::read_as(file, |bytes| io::read_to_string(&bytes[..])).map_err(Failure::bad_input)?;
     Ok(text.lines().map(str::trim).filter(|line| !line.is_empty()).map(String::from).collect())
 }

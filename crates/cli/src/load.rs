@@ -12,7 +12,6 @@ use ledgerline_client::saving::ContributeError;
 use ledgerline_client::{Holdup, files};
 use ledgerline_committee::Signature;
 use ledgerline_query::Schema;
-use ledgerline_sharing::Seed;
 use ledgerline_trips::import::Place;
 use ledgerline_trips::{ReadError, Reader, Run};
 use serde_json::json;
@@ -58,16 +57,16 @@ pub(crate) async fn learn_schema(loader: &Loader, options: &Options) -> Result<(
 
 /// Acts as the driver whose key is in a file, or else in the network's folder.
 pub(crate) fn own_loader(home: &Home, key: Option<PathBuf>) -> Result<Loader, Failure> {
-    let (secret, enrolment) = read_own_key(&key.unwrap_or_else(|| key_path(home.path(), "driver")))?;
-    Loader::for_one(home, secret, enrolment)
+    let secret =
+        key.as_ref().map_or_else(|| home.secret("driver"), |it| files::read_key(it).map_err(Failure::bad_input));
+    Loader::for_one(home, secret?, read_enrolment(&key.unwrap_or_else(|| key_path(home.path(), "driver")))?)
 }
 
 /// A key file from the driver's page has the enrolment on a second line.
-fn read_own_key(path: &Path) -> Result<(Seed, Option<Signature>), Failure> {
-    let (secret, text) =
-        (files::read_key(path).map_err(Failure::bad_input)?, std::fs::read_to_string(path).unwrap_or_default());
+fn read_enrolment(path: &Path) -> Result<Option<Signature>, Failure> {
+    let text = std::fs::read_to_string(path).unwrap_or_default();
     let enrolment = text.split_whitespace().nth(1).map(hex::FromHex::from_hex).transpose();
-    Ok((secret, enrolment.map_err(|_| Failure::BadInput(format!("{} is damaged", path.display())))?.map(Signature)))
+    Ok(enrolment.map_err(|_| Failure::BadInput(format!("{} is damaged", path.display())))?.map(Signature))
 }
 
 pub(crate) async fn send(

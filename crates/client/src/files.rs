@@ -1,6 +1,7 @@
 //! The small files that clients and nodes both keep: charters, keys and the like.
 
 use std::ffi::OsStr;
+use std::io::ErrorKind::{AlreadyExists, NotFound};
 use std::path::Path;
 use std::{fs, io};
 
@@ -13,7 +14,18 @@ use ledgerline_sharing::Seed;
 
 /// Decodes a file.
 pub fn read<T: BorshDeserialize>(path: &Path) -> Result<T, FileError> {
-    fs::read(path).and_then(|bytes| borsh::from_slice(&bytes)).map_err(FileError::at(path))
+    read_as(path, |bytes| borsh::from_slice(&bytes))
+}
+
+/// Reads a file that the user has named.
+pub fn read_as<T>(path: &Path, parse: impl FnOnce(Vec<u8>) -> io::Result<T>) -> Result<T, FileError> {
+    let bytes = fs::read(path).map_err(|error| reworded(error, NotFound, "there is no such file"));
+    bytes.and_then(parse).map_err(FileError::at(path))
+}
+
+/// Puts an error of one kind in words that its user can act on.
+pub(crate) fn reworded(error: io::Error, kind: io::ErrorKind, words: &str) -> io::Error {
+    if error.kind() == kind { io::Error::new(kind, words) } else { error }
 }
 
 /// A charter's file begins with these words, its format's version, and a line break.
@@ -41,7 +53,7 @@ pub fn read_charter(path: &Path) -> Result<Network, FileError> {
         }
         Network::founded_under(charter, rules).map_err(io::Error::other)
     };
-    fs::read(path).and_then(parse).map_err(FileError::at(path))
+    read_as(path, parse)
 }
 
 /// Writes a charter, in a new file.
@@ -80,8 +92,8 @@ pub fn write_hints(path: &Path, peers: &[Peer]) -> Result<(), FileError> {
 
 /// Reads a key, which is the first line of its file.
 pub fn read_key(path: &Path) -> Result<Seed, FileError> {
-    let parse = |bytes: Vec<u8>| parse_key(&bytes).map_err(io::Error::other);
-    fs::read(path).and_then(parse).map_err(FileError::at(path))
+    let no_key = |_| io::Error::other("it does not begin with a key, which is 64 hexadecimal digits");
+    read_as(path, |bytes| parse_key(&bytes).map_err(no_key))
 }
 
 /// The key in a file's bytes.
@@ -119,5 +131,8 @@ pub fn replace_durably(path: &Path, bytes: &[u8]) -> io::Result<()> {
 fn in_folder(path: &Path, write: impl FnOnce(Dir, &OsStr) -> Result<(), FileError>) -> Result<(), FileError> {
     let name = path.file_name().ok_or(io::ErrorKind::IsADirectory).map_err(FileError::at(path))?;
     let written = Dir::open(&path.with_file_name(".")).and_then(|folder| write(folder, name));
-    written.map_err(|error| FileError::at(path)(error.cause))
+    written.map_err(|FileError { cause, .. }| {
+        let cause = reworded(cause, NotFound, "there is no such folder");
+        FileError::at(path)(reworded(cause, AlreadyExists, "it exists already, and is not overwritten"))
+    })
 }

@@ -10,6 +10,7 @@
 //! nodes/0, ...   on a local network, the nodes' folders
 //! ```
 
+use std::io::ErrorKind::NotFound;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -46,7 +47,21 @@ impl Home {
 
     /// The secret of one of the keys, such as `analyst` or `enrolment`.
     pub fn secret(&self, name: &str) -> Result<Seed, FileError> {
-        files::read_key(&key_path(&self.path, name))
+        let advice = match name {
+            "analyst" | "driver" => "`ledgerline charter adopt` gives a folder one",
+            "enrolment" => {
+                "only whoever enrols drivers has it. A driver joins on the cooperative's page, and gives \
+                 `ledgerline contribute --key` the key file from there"
+            }
+            "drivers" => {
+                "only a folder that `ledgerline local up` made can play many drivers. `ledgerline contribute` sends your own trips"
+            }
+            _ => "only the folder that `ledgerline local up` made has the member groups' keys",
+        };
+        files::read_key(&key_path(&self.path, name)).map_err(|FileError { path, cause }| FileError {
+            path,
+            cause: files::reworded(cause, NotFound, &format!("there is no such key; {advice}")),
+        })
     }
 
     /// A client that starts from the last state verified here. Await [`Client::ready`] before believing it.

@@ -142,3 +142,25 @@ fn a_full_partition_refuses_uploads_with_the_reason_until_the_groups_raise_the_b
     eventually("the upload is taken", || network.load(&trips(2)).code == Some(0));
     assert_eq!(count()[0][0], 32);
 }
+
+#[test]
+fn a_folder_that_has_adopted_a_charter_keeps_its_keys_and_is_told_what_it_lacks() {
+    let (network, other, guest) =
+        (Cooperative::up("--nodes 4 --committee 4"), Cooperative::empty(), Cooperative::empty());
+    let adopt = |from| guest.run(&["charter", "adopt", &at(from, "charter"), &at(&guest, "")]);
+    let adopted = adopt(&network).ok();
+    assert_eq!(adopt(&network).ok(), adopted);
+    run(&other, &format!("trial write {} --nodes 4 --committee 4 --hosts 127.0.0.1:1", other.dir().display()));
+    adopt(&other).fails(2, "holds another network");
+    guest.run(&["key", "new", &at(&guest, "keys/analyst.key")]).fails(2, "it exists already");
+
+    let file = at(&guest, "trips.csv");
+    run(&guest, &format!("synth --rows 3 --seed 1 --out {file}"));
+    guest.run(&["load", &file]).fails(2, "`ledgerline contribute` sends your own trips");
+    guest.run(&["contribute", &file]).fails(2, "`ledgerline contribute --key`");
+    assert_eq!(run(&guest, &format!("contribute {file} --dry-run"))["trips"], 3);
+
+    let is_vouched =
+        |it: &Cooperative| it.run(&["query", "SELECT count(*) FROM trips", "--explain"]).ok()[0]["vouched"].take();
+    assert_eq!([&network, &guest].map(is_vouched), [true, false]);
+}

@@ -27,6 +27,16 @@ fn a_question_that_a_stopped_council_never_took_is_answered_under_its_name() {
     assert_eq!(rejoined.last().unwrap()["rows"][0][0], rows.len());
 }
 
+#[test]
+fn such_a_question_is_no_bad_input_to_cancel_and_keeps_the_fate_that_it_then_gets() {
+    let (network, _) = loaded("--nodes 4 --grace 10m", 200);
+    let job = untaken(&network);
+    let (cancelled, result) = (network.run(&["cancel", &job, "--timeout", "180s"]), network.run(&["result", &job]));
+    // It may be answered before the cancellation is in.
+    assert!(matches!((cancelled.code, result.code), (Some(0), Some(3)) | (Some(3), Some(0))), "{}", cancelled.stderr);
+    network.run(&["cancel", &"0".repeat(64)]).fails(2, "the log has no job");
+}
+
 mod open_bugs {
     use super::*;
 
