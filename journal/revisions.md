@@ -57,6 +57,18 @@ Two readers who had written none of it then read it for leaks: races between riv
 Errors clustered by driver publish the number of clusters, G. A subquery that counts the drivers whose pay is under some X is audited apart, so G less that could be one. Tables' counts of drivers were withheld beside it, and regressions had been forgotten.
 Such a pair is now refused, in one file or across several. A subquery of all the regression's drivers, by city, is still allowed: it is the median driver. G less its counts is then the drivers of the withheld cities, which is no amount.
 
+A third, who had written none of it either, made 41 tries on real nodes under the default rules. None read a trip.
+
+| Tries | Aimed at | What stopped them |
+| --- | --- | --- |
+| 16 | `--se city`, where one trip of a city has a bonus, a tip, a wait or a surge. That city's score would be its residual. Each was asked alone, in a study, and as a revision of a fit and of a table | The city is a key beside the amount, so the trip's cell is left out, or the question refused |
+| 3 | The same, with one trip of a city on some platform, which is a factor, absorbed, or not named | The same. Where it is not named, nothing tells the trip apart |
+| 18 | A published median, cut by `least`, `abs`, `nullif`, a division by zero, a remainder, a sum with another column or a product | Refused, but for four roundings to dimes or dollars, which cut everywhere alike |
+| 3 | A sample's fit or median, less the day before's with one upload fewer, and then revised by city | No driver counts twice, so the later is withheld, or has only cities with ten fresh drivers |
+| 1 | A revision bounded by `saved_at`, `saved` or `sample`, to cut off the last upload | Refused |
+
+One is kept in `checks/prying/revisions.py`: errors by city leave out a thin city that the formula never names, so two fits could differ by its trip.
+
 **A failure.** A file that repeated a question which had been refused was refused whole, since the engine takes a question that is refused in planning for a mistake. The test that showed it had been committed before it was run.
 
 ## What remains

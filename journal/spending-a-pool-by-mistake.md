@@ -8,7 +8,10 @@ One took two signatures, showed nothing, and exited with 0. The log tells how ma
 The second catches the page, and a study whose pool another job has used up while it waited. No rule of the log changes.
 
 Under ten new uploads are as hopeless as none. At first those were let through, since more may come before the last signature. But then the analyst may as well ask later, so they are refused too.
-The bound is never too low: all uploads that are not used up, or all logbooks of the study's days. The log does not know how many are one driver's, or in a sample's ranges, so some hopeless studies still pass, and `--explain` says only that all is thin.
+The bound is never too low: all uploads that are not used up, or all logbooks of the study's days. 
+I first wrote that the log does not know how many are one driver's. Mostly it does. It counts the drivers since the last study, for the lone job that may follow, and those since the last edition, by name up to twenty.
+The second will do if that edition was the last approved job's, or there has been none. Otherwise a common edition has been made since, which took ten drivers unless it was the pool's first. So two uploads from each of nine drivers are refused too, with no new state.
+A sample's drivers are counted only over all time, so one with too few on its own days still passes.
 
 ## What dooms a question
 
@@ -19,7 +22,9 @@ To name the cause, the audit is played again with a key taken to thin nothing: a
 I first spared rare sides one at a time. With two logarithms that named only one, since its side then had drivers enough to hide the other's, and the advice did not work. For a rare side the advice is the condition that leaves it out, and a test pastes that in
 and asks again. Rules about wordings, such as "warn of each log()", would have been simpler. They would warn of `log(tip_cents)`, whose zeros are common and do no harm, and of a log that the `WHERE` has already seen to.
 
-It is still a guess. It knows nothing of which cities the new drivers are in, so it cannot foresee [TC1](bugs/TC1-thin-cell-changes-a-term.md).
+A table was thin if under half of its cells would show, and those that its own `WHERE` leaves out were counted. So the advice to choose some cities could never help. It now goes by the cells that would show if all had drivers.
+
+It is still a guess. It spreads the drivers over all the charter's cities, so it calls the tutorial's study of two cities thin, and says why it may be wrong. It knows nothing of which cities the new drivers are in, so it cannot foresee [TC1](bugs/TC1-thin-cell-changes-a-term.md).
 
 "Put it before them" was said even of a first question. The audit's first half already tests each claim alone, so now that is said only if some claim passed there.
 

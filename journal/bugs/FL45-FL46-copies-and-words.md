@@ -19,4 +19,18 @@
 
 **Test.** `crates/trips/tests/notes/copies.rs` and `columns.rs`.
 
-**Left.** In Ledgerline's own columns, rows that differ are different trips, as the docs promise. A weekday that contradicts its date is passed over.
+**A zone that is not the city's, later.** Argyle gives an instant and a zone, and the driver gives one city for the file. A trip in Chicago was saved at New York's hour if its row said so.
+
+| Option | Outcome |
+| --- | --- |
+| Put it on the city's clock | Only for UTC, which names no place. Another zone is also the one sign that a trip was in another city, and a wrong city costs more than a wrong hour |
+| Ask for the zone, as for foreign offsets in notes | Not built. The page would offer the city's zone, and so hide that sign. One odd copy would hold up a whole file |
+| **Leave the row out, with that reason, unless the driver gives the zone** | Chosen. Copies with no id need no rule of their own now, and the ranking of copies by their zones is gone |
+
+The first try moved times with no offset too, so that "10:00, America/Denver" in notes became 11:00. An old case caught that. Two old cases had a trip of Detroit's zone saved in Chicago at Detroit's hour, and were changed.
+A trip that was saved at the other hour is known again by its instant.
+
+**An app on a day's first row, later.** The rows below it got the app that the driver had given for the gaps, or were each asked about. It is now carried down, as is a city, if every day begins with a name, none has one twice running, and two days have gaps.
+One such day shows no habit, and is read as before. The kind of work is not carried, since it changes with the app.
+
+**Left.** A city that `zones.json` lacks cannot be held to any zone but UTC. In Ledgerline's own columns, rows that differ are different trips, as the docs promise. A weekday that contradicts its date is passed over.

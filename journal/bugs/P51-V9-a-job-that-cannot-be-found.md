@@ -6,6 +6,7 @@
 - **Cause.** The request ended with the process. Python had its own copy of the steps of asking.
 - **Fix.** Both ask through `Client::ask_from`, which keeps the signed request in the folder until the log has taken or refused it. `result` sends one that the log lacks again, so it runs once, or is refused as expired with exit 3.
   Python waits for as long as `timeout`, and its error names the job.
+- **Later.** `cancel` still called such a name bad input, and the request could then be taken and run. It now settles the request as `result` does. A job that ended long ago is refused with exit 3, as a recent one is.
 - **What was not done.** Another folder cannot take such a question up, since no node has it, and `result` there now says so. A check digit in names would tell it from a mistyped one, and still give no answer.
   Python still gives a request 60 s at least, since `timeout=0` is a way to start a job.
   `--detach` still waits for admission, and so for review: programs read the version from its last line. Only a comment advised it for jobs under review, and no longer does.

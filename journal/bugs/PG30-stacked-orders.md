@@ -23,4 +23,5 @@ Its reference now halves those overlaps in SQL, and agreed with the importer on 
 
 **Test.** `crates/trips/tests/notes/copies.rs`, and `network/notes.rs` for what was saved whole.
 
-**Left.** A saved trip cannot be shortened, so orders that come in two uploads still count common minutes again. Distances are as the driver gave them. Ledgerline's own columns are stored as they stand.
+**Left.** A saved trip cannot be shortened, so orders that come in two uploads still count common minutes again.
+The saved one's tag has its span, so the later order could give up all the common time. That is the second option above: one that lies within the saved order would last a second, and pay thousands an hour. Refusing it loses its pay. Distances are as the driver gave them. Ledgerline's own columns are stored as they stand.
