@@ -248,7 +248,7 @@ impl Node {
     /// How much more it may write, by its disk and by its volunteer's limit.
     pub fn free_bytes(&self) -> std::io::Result<u64> {
         let room = self.config.limits.room(&crate::lock(&self.used));
-        Ok(self.folder.free_bytes()?.min(room.saturating_sub(self.nameless_bytes())))
+        Ok(self.tap.free_bytes(self.folder.free_bytes()?).min(room.saturating_sub(self.nameless_bytes())))
     }
 
     /// What its masks and its work under way take of the disk. That passes, and so is no reason to give up its seats.

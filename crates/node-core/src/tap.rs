@@ -44,6 +44,11 @@ pub trait Tap: Send + Sync {
         bytes
     }
 
+    /// How much the node may write, given what its disk has room for.
+    fn free_bytes(&self, bytes: u64) -> u64 {
+        bytes
+    }
+
     /// Whether the block that led to a state can look fresh.
     fn sees_fresh(&self, _state: &State) -> bool {
         true

@@ -13,6 +13,7 @@ use tokio::task::JoinSet;
 
 use crate::dispatch::{Dispatch, Parts};
 use crate::patience::patiently;
+use crate::status::Subject;
 use crate::{lookout, membership, reach, routine, standing, status, switch};
 use ledgerline_fragments::Fragments;
 use ledgerline_intake::Intake;
@@ -120,7 +121,7 @@ async fn serve(folder: Folder, tap: Arc<dyn Tap>, took_over_ms: Option<u64>) -> 
     tasks.spawn(switch::complete(node.clone()));
     tasks.spawn(once_upgraded(node.clone(), switch::await_next(node.clone())));
     tasks.spawn(serve_browsers(node.clone()));
-    tasks.spawn(status::serve(node.clone(), parts.jobs.clone(), parts.fragments.clone()));
+    tasks.spawn(status::serve(Subject::of(parts)));
     tasks.spawn(storage::watch(folder.clone()));
     tasks.spawn(limits::meter(node.clone()));
     tasks.spawn(reach::watch(node.clone(), vouch.clone()));
@@ -135,7 +136,7 @@ async fn serve(folder: Folder, tap: Arc<dyn Tap>, took_over_ms: Option<u64>) -> 
             tasks.shutdown().await;
             tokio::select! {
                 () = limits::rest(&node) => {}
-                Err(error) = status::serve(node.clone(), parts.jobs.clone(), parts.fragments.clone()) => return Err(error),
+                Err(error) = status::serve(Subject::of(parts)) => return Err(error),
             }
         }
         if let Err(why @ (NodeError::Decreed | NodeError::Spent | NodeError::Moved | NodeError::Superseded)) = ended {

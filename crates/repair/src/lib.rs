@@ -18,8 +18,8 @@ use std::time::Duration;
 
 use ledgerline_client::{blocking, lock};
 use ledgerline_committee::Halt;
-use ledgerline_ledger::{Custody, Partition, Snapshot};
-use ledgerline_seat::Seat;
+use ledgerline_ledger::{Custody, Partition, Ranges, Snapshot};
+use ledgerline_seat::{Seat, Shortage};
 use ledgerline_store::Error;
 
 pub use amending::Amending;
@@ -43,9 +43,25 @@ fn custody_of<'a>(seat: &Seat, current: &'a Snapshot) -> Option<(&'a Partition, 
     Some((partition, partition.custody(seat.tenure.number)?))
 }
 
-async fn has_room_to_spare(seat: &Arc<Seat>) -> bool {
+async fn shortage(seat: &Arc<Seat>) -> Option<Shortage> {
     let seat = seat.clone();
-    blocking(move || seat.has_room_to_spare()).await
+    blocking(move || seat.shortage()).await
+}
+
+/// Waits until the disk has room for any of the derived batches that are `wanted`. Gives what it still lacks for others.
+async fn await_room(seat: &Arc<Seat>, wanted: impl Fn() -> Ranges) -> Option<Shortage> {
+    let mut has_said = false;
+    loop {
+        let Shortage { bytes, is_total } = match shortage(seat).await {
+            Some(shortage) if wanted().iter().all(|batch| shortage.keeps_out(batch)) => shortage,
+            other => return other,
+        };
+        if !std::mem::replace(&mut has_said, true) {
+            let what = if is_total { "the summary, packs or derived columns" } else { "derived columns" };
+            tracing::warn!(tenure = ?seat.tenure, lacking_mb = bytes.div_ceil(1_000_000), "the disk has no room for {what}");
+        }
+        tokio::time::sleep(READYING).await;
+    }
 }
 
 /// A member that cannot read its store abstains, and has it scrubbed.

@@ -7,9 +7,8 @@ use ledgerline_store::BatchId;
 
 use super::{Index, Saved, Seat};
 
-/// A derived batch is written only while the disk has so many times the room that the seat's saved batches take. Those need as
-/// much again in a handoff, and the node steps aside well before its limit.
-const HEADROOM: u64 = 3;
+/// Room for the largest derived batch, above that at which a node refuses uploads and steps aside.
+const RESERVE: u64 = 48 << 20;
 
 /// A page of a summary without a sharing. It has no runs.
 fn page(batch: Derived) -> Saved {
@@ -140,9 +139,28 @@ impl Seat {
         Some(ungrouped.below(last.number + 1))
     }
 
-    /// Whether one more derived batch would leave the saved ones all the room that they can need. This blocks.
-    pub fn has_room_to_spare(&self) -> bool {
+    /// What the disk lacks for derived batches, if anything. This blocks.
+    ///
+    /// Columns can add half to a seat, so they leave room for the second copy of it that a handoff may bring. The other kinds are small.
+    pub fn shortage(&self) -> Option<Shortage> {
         let saved: usize = self.index.borrow().stored().map(|saved| self.shape(saved).stored_len()).sum();
-        self.node.free_bytes().is_ok_and(|free| free >= HEADROOM * (saved * size_of::<u64>()) as u64)
+        let (needed, free) = (RESERVE + (saved * size_of::<u64>()) as u64, self.node.free_bytes().unwrap_or(0));
+        (free < needed).then(|| Shortage { bytes: needed - free, is_total: free < RESERVE })
+    }
+}
+
+/// A disk's lack of room for derived batches.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Shortage {
+    /// How much more it would need for every kind.
+    pub bytes: u64,
+    /// Whether it has room for none. Otherwise only columns are kept out.
+    pub is_total: bool,
+}
+
+impl Shortage {
+    /// Whether there is no room for the derived batch with some number.
+    pub fn keeps_out(self, number: u64) -> bool {
+        self.is_total || Derived::numbered(number).is_some_and(|batch| matches!(batch.kind, Kind::Columns(_)))
     }
 }

@@ -60,6 +60,7 @@ pub use self::bids::Bid;
 use self::bids::Bids;
 use self::commit::commit_taken;
 pub use self::contents::{Contents, LOGBOOKS, Shape, TRIPS, Unsealed};
+pub use self::derived::Shortage;
 pub use self::directory::Directory;
 pub use self::index::{Index, Selection};
 use self::inheritance::Inheritance;
@@ -286,7 +287,7 @@ impl Seat {
         elements: &[Fp],
     ) -> Result<(), Error> {
         let is_saved = !self.can_remake(&Ranges::from_iter([batches[0].number]));
-        if !is_saved && !self.has_room_to_spare() {
+        if !is_saved && self.shortage().is_some_and(|it| it.keeps_out(batches[0].number)) {
             return Err(Error::Full);
         }
         let listing = self.listing(batches, metadata)?;

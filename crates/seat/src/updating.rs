@@ -54,11 +54,6 @@ impl NextPage {
         let from = self.source();
         Sought::differing(exclusions, range, [&from, &self.to].map(|it| (&it.batches, it.exclusions)), &self.boundary)
     }
-
-    /// Whether it only follows exclusions, for which an erasure may be waiting.
-    pub fn adds_no_batch(&self) -> bool {
-        self.from.as_ref().is_some_and(|from| from.batches == self.to.batches)
-    }
 }
 
 fn cost(saved: &Saved) -> usize {

@@ -51,6 +51,10 @@ fn a_node_near_its_limit_hands_over_its_seat_and_its_page_says_why() {
     restart_with(Limits { disk_gb: Some(100.0), ..Limits::default() });
     eventually("it is healthy", || get(status, "/metrics").contains("\nledgerline_healthy 1\n"));
 
+    restart_with(Limits { disk_gb: Some(0.045), ..Limits::default() });
+    eventually("its page names the disk", || get(status, "/").contains("Its disk has no room for the summary"));
+    assert!(is_seated(&network, &id) && !get(status, "/metrics").contains("\nledgerline_disk_lacking_bytes 0\n"));
+
     restart_with(Limits { disk_gb: Some(1e-9), ..Limits::default() });
     eventually("its page says so", || get(status, "/").contains("Near one of its limits"));
     eventually("it has no seat", || !is_seated(&network, &id));

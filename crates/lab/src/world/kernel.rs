@@ -61,6 +61,8 @@ pub struct Machine {
     pub clock_lead: Duration,
     /// No file but a key's can be synced on its disk.
     pub is_full: bool,
+    /// What its node takes to be free there, if not all that is.
+    pub free_bytes: Option<u64>,
     pub(super) failures: Vec<Failure>,
     /// How many calls they have struck.
     pub failed_calls: usize,

@@ -123,6 +123,10 @@ impl Tap for Watcher {
         }
     }
 
+    fn free_bytes(&self, bytes: u64) -> u64 {
+        kernel::with(|kernel| kernel.machines[self.machine].free_bytes).unwrap_or(bytes)
+    }
+
     fn conduct(&self) -> Arc<dyn Conduct> {
         self.inner.conduct()
     }

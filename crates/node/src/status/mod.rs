@@ -19,9 +19,11 @@ use ledgerline_ledger::{PartitionId, Snapshot};
 use ledgerline_messages::fragments::Tally;
 use ledgerline_messages::wire::Inventory;
 use ledgerline_node_core::{Node, NodeError};
+use ledgerline_seat::{Seating, Shortage};
 use tokio::net::TcpListener;
 
-use crate::lock;
+use crate::dispatch::Parts;
+use crate::{blocking, lock};
 
 /// The node at one moment.
 struct Status {
@@ -49,29 +51,45 @@ struct Post {
     rows: u64,
 }
 
+/// The parts of a node that it tells of.
+#[derive(Clone)]
+pub(crate) struct Subject {
+    node: Arc<Node>,
+    jobs: Arc<Jobs>,
+    seating: Arc<Seating>,
+    fragments: Arc<Fragments>,
+}
+
+impl Subject {
+    pub fn of(Parts { node, jobs, seating, fragments, .. }: &Parts) -> Self {
+        Self { node: node.clone(), jobs: jobs.clone(), seating: seating.clone(), fragments: fragments.clone() }
+    }
+}
+
 /// Serves `/` and `/metrics`, if the settings say where.
-pub(crate) async fn serve(node: Arc<Node>, jobs: Arc<Jobs>, fragments: Arc<Fragments>) -> Result<(), NodeError> {
-    let Some(address) = node.config.status else { return Ok(()) };
+pub(crate) async fn serve(subject: Subject) -> Result<(), NodeError> {
+    let Some(address) = subject.node.config.status else { return Ok(()) };
     let listener = TcpListener::bind(address).await.map_err(|error| NodeError::Listen(address, error))?;
-    let page = async |State((node, jobs, fragments)): Shared| Html(Status::of(&node, &jobs, &fragments).await.page());
-    let metrics = async |State((node, jobs, fragments)): Shared| {
-        ([(CONTENT_TYPE, "text/plain; version=0.0.4")], Status::of(&node, &jobs, &fragments).await.metrics())
-    };
-    let routes =
-        Router::new().route("/", get(page)).route("/metrics", get(metrics)).with_state((node, jobs, fragments));
+    let page = async |State(subject)| Html(Status::of(&subject).await.page());
+    let metrics =
+        async |State(subject)| ([(CONTENT_TYPE, "text/plain; version=0.0.4")], Status::of(&subject).await.metrics());
+    let routes = Router::new().route("/", get(page)).route("/metrics", get(metrics)).with_state(subject);
     match ledgerline_gateway::http::serve(listener, routes).await {}
 }
 
-type Shared = State<(Arc<Node>, Arc<Jobs>, Arc<Fragments>)>;
-
 impl Status {
-    async fn of(node: &Node, jobs: &Jobs, fragments: &Fragments) -> Self {
-        let (current, mut stock) = (node.replica().current(), 0);
+    async fn of(Subject { node, jobs, seating, fragments }: &Subject) -> Self {
+        let (current, mut stock, mut shortage) = (node.replica().current(), 0, None);
         let seats = posts(node, &current);
         for seat in seats.iter().filter(|seat| seat.stage == "sitting") {
             stock += jobs.inventory(Inventory(seat.partition)).await.masks;
+            if let Some(seat) = seating.get(seat.partition).await {
+                shortage = shortage.max(blocking(move || seat.shortage()).await);
+            }
         }
-        let (condition, mut figures) = (condition(node, &current), figures(node, &current, &seats, stock));
+        let (condition, mut figures) = (condition(node, &current, shortage), figures(node, &current, &seats, stock));
+        let value = shortage.map_or(0, |it| it.bytes) as f64;
+        figures.push(Figure { name: "disk_lacking_bytes", meaning: "Disk that it lacks for derived data", value });
         figures.extend(archive_figures(node, &current, fragments));
         Self { id: node.id().to_string(), network: node.network().id().to_string(), condition, figures, seats }
     }
@@ -89,7 +107,11 @@ impl Status {
     }
 }
 
-fn condition(node: &Node, current @ Snapshot { state, .. }: &Snapshot) -> (&'static str, bool) {
+fn condition(
+    node: &Node,
+    current @ Snapshot { state, .. }: &Snapshot,
+    shortage: Option<Shortage>,
+) -> (&'static str, bool) {
     let (id, roster) = (node.id(), state.roster());
     let is_free = node.is_relieved(state);
     let is_named = state.verdicts().iter().any(|named| named.node == id);
@@ -135,6 +157,12 @@ fn condition(node: &Node, current @ Snapshot { state, .. }: &Snapshot) -> (&'sta
         () if state.custodies_of(id).next().is_none() => ("In reserve, and ready for a seat.", true),
         () if !state.custodies_of(id).any(|(_, custody, seat)| custody.holders().contains(seat)) => {
             ("It has a seat, and is catching up on its shares.", true)
+        }
+        () if shortage.is_some_and(|it| it.is_total) => {
+            ("Its disk has no room for the summary or other derived data, which slows jobs. Give it more.", false)
+        }
+        () if shortage.is_some() => {
+            ("Its disk has no room for derived columns, which slows jobs. Give it more.", false)
         }
         () => ("Holding shares, and in step with the network.", true),
     }

@@ -1,4 +1,4 @@
-//! Making the derived batches that the log says are due, one at a time, and as far as can be while no job runs.
+//! Making the derived batches that the log says are due, one at a time, as background work.
 //!
 //! Every member reads the same state, so all take up the same batch. Whoever coordinated its sealing gathers the signatures. Members
 //! that were left out are then [topped up](crate::repairer). Nothing of an unfinished batch outlives the process.
@@ -13,13 +13,13 @@ use futures::FutureExt;
 use futures::future::select_all;
 use ledgerline_committee::{Place, PublicKey, Signature, Task};
 use ledgerline_ledger::archive::Draft;
-use ledgerline_ledger::{Derivation, Entry, History, Kind, Snapshot, Statement};
+use ledgerline_ledger::{Derivation, Entry, History, Kind, Ranges, Snapshot, Statement};
 use ledgerline_messages::repair_sessions::Certify;
 use ledgerline_seat::{Bid, Metadata, Saved};
 use ledgerline_sharing::{Digest, Shares};
 use ledgerline_tasks::{Report, Running};
 use tokio::sync::{OnceCell, watch};
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use self::tries::Tries;
 use super::Deriver;
@@ -27,12 +27,10 @@ use super::deriving::{Deriving, Step};
 use super::recipe::Due;
 use crate::archiving::{Outline, TableDue};
 use crate::dock::Dock;
-use crate::{ABANDONED, blocking, custody_of, has_room_to_spare, lock};
+use crate::{ABANDONED, await_room, blocking, custody_of, lock, shortage};
 
 /// A batch that t+1 members are said to hold is made again only if they have failed for this long to rescue it.
 const FOR_A_RESCUE: Duration = Duration::from_secs(120);
-/// Under unbroken jobs, an update then still takes under an hour for six hours' intake.
-const COURTESY_OF_A_PAGE: Duration = Duration::from_secs(60);
 /// How long the sealing may come to nothing before it is [tried again](tries).
 const FIRST_PATIENCE: Duration = Duration::from_secs(20);
 
@@ -103,7 +101,7 @@ impl Deriver {
         first.or(table).or_else(page).or_else(of_a_row_group)
     }
 
-    /// It never ends. A job ends the attempts that are under way, and the parts that are done wait in memory.
+    /// It never ends. A job ends the attempts at columns or figures, and the parts that are done wait in memory.
     async fn make(&self, due: Due) {
         let (seat, replica) = (self.seat.clone(), self.seat.node.replica());
         let current = seat.node.caught_up().await;
@@ -117,33 +115,20 @@ impl Deriver {
         if may_be_rescued {
             sleep(FOR_A_RESCUE).await;
         }
-        while !has_room_to_spare(&self.seat).await {
-            sleep(FIRST_PATIENCE).await;
-        }
-        let mut courtesy = self.courtesy(&due);
+        // An analyst must not keep a partition from getting smaller, or from its summary.
+        let gives_way = matches!(due.batch().kind, Kind::Columns(_) | Kind::Figures(_));
+        let is_held_up = |current: &Snapshot| gives_way && current.state.jobs().under_way().next().is_some();
         let deriving = Arc::new(Deriving::new(seat, due, &self.tasks.scheduler, &self.shared).await);
-        let is_idle = |current: &Snapshot| current.state.jobs().under_way().next().is_none();
         loop {
-            let began = Instant::now();
-            _ = timeout(courtesy, replica.until(|current| is_idle(current).then_some(()))).await;
-            courtesy = courtesy.saturating_sub(began.elapsed());
+            await_room(&self.seat, || Ranges::from_iter([deriving.number()])).await;
+            replica.until(|current| (!is_held_up(current)).then_some(())).await;
             let mut workers = BTreeMap::new();
             tokio::select! {
                 biased;
-                () = replica.until(|current| (!is_idle(current)).then_some(())), if !courtesy.is_zero() => {}
+                () = replica.until(|current| is_held_up(current).then_some(())) => {}
                 () = self.work_through(&deriving, &mut workers) => {}
             }
             workers.into_values().for_each(Running::end);
-        }
-    }
-
-    /// For how long in all it gives way to jobs. An analyst must not keep a partition from getting smaller, or from its summary.
-    fn courtesy(&self, due: &Due) -> Duration {
-        let epoch = Duration::from_millis(self.seat.node.network().parameters().epoch_ms);
-        match due {
-            Due::Page(page) if !page.adds_no_batch() => COURTESY_OF_A_PAGE.min(epoch / 64),
-            _ if matches!(due.batch().kind, Kind::Columns(_) | Kind::Figures(_)) => Duration::MAX,
-            _ => Duration::ZERO,
         }
     }
 
@@ -153,7 +138,7 @@ impl Deriver {
         self.tasks.stand_by(task.into(), self.seat.place, step)
     }
 
-    /// Works towards one part after another, and then the sealing, for ever.
+    /// Works towards one part after another, and then the sealing. It ends only if the disk has no room for the result.
     async fn work_through(&self, deriving: &Arc<Deriving>, workers: &mut BTreeMap<usize, Running<Shares>>) {
         let (sealing, mut tries, mut lacks) = (deriving.sealing(), Tries::default(), vec![0u32; deriving.sealing()]);
         let (mut wanted, mut begun) = (Vec::from_iter((0..=sealing).map(|step| !deriving.has(step))), None);
@@ -185,6 +170,9 @@ impl Deriver {
             let (report, step) = tokio::select! {
                 biased;
                 () = sleep_until(deadline.unwrap_or_else(Instant::now)), if deadline.is_some() => {
+                    if shortage(&self.seat).await.is_some_and(|it| it.keeps_out(deriving.number())) {
+                        return;
+                    }
                     // The sealing is cheap, so it has a second chance by itself.
                     let first = if tries.is_empty() { sealing } else { deriving.stages };
                     if let Some(sealer) = sealer.take() {

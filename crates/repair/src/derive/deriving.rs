@@ -47,6 +47,11 @@ impl Deriving {
         Self { seat, due, recipe, name, unshared, parts, stages }
     }
 
+    /// The batch's, among its partition's.
+    pub(crate) fn number(&self) -> u64 {
+        self.unshared.number
+    }
+
     /// The number of the sealing among its steps. The parts come before it.
     pub(crate) fn sealing(&self) -> usize {
         self.parts.len()

@@ -14,8 +14,7 @@ use tokio::time::sleep;
 use super::rate_limit::RateLimit;
 use super::repair_pipeline::{RepairPipeline, Setback};
 use super::{ATTEMPTS, Repairer};
-use crate::has_room_to_spare;
-use crate::{TURN, custody_of};
+use crate::{TURN, await_room, custody_of};
 
 const LONGEST_PAUSE: Duration = Duration::from_secs(300);
 
@@ -75,15 +74,20 @@ impl Repairer {
 
     /// Leads one repair pipeline, unless a fellow's comes first. After a failure it is a rescue.
     async fn lead_in_turn(&self, failed: &mut Ranges, failures: u32) -> Result<(), Setback> {
-        has_room_to_spare(&self.seat).await.then_some(()).ok_or(Setback::Crowded)?;
+        let wanted = || self.wants_derived(&self.seat.node.replica().current()).unwrap_or_default();
+        let shortage = await_room(&self.seat, wanted).await;
+        let wants = |current: &Snapshot| {
+            let has_room = |&batch: &u64| shortage.is_none_or(|it| !it.keeps_out(batch));
+            Some(Ranges::from_iter(self.wants_derived(current)?.iter().filter(has_room))).filter(|it| !it.is_empty())
+        };
         // Its saved batches may need the allowance, and its fellows have room for one repair pipeline of each leader's.
         while !self.own_limit(RateLimit::can_spare) || self.helm.try_lock().is_err() {
             sleep(TURN).await;
         }
-        let _floor = self.await_floor(|it| self.wants_derived(it)).await.ok_or(Setback::Overtaken)?;
+        let _floor = self.await_floor(|it| wants(it)).await.ok_or(Setback::Overtaken)?;
         let current = self.seat.node.caught_up().await;
         self.seat.reach(&current).await;
-        let wanted = self.wants_derived(&current).ok_or(Setback::Overtaken)?;
+        let wanted = wants(&current).ok_or(Setback::Overtaken)?;
         if wanted.without(failed).is_empty() {
             *failed = Ranges::default();
         }

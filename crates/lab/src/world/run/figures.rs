@@ -12,7 +12,7 @@ use super::summary::cities;
 use crate::world::promises::Violation;
 
 /// A logbook's city, its net pay in thousandths of a cent, and its seconds online.
-type Logbook = (usize, i64, i64);
+pub(super) type Logbook = (usize, i64, i64);
 
 impl Run {
     /// Waits until the honest members of each partition hold the figures of every row group, and checks those.
@@ -64,7 +64,7 @@ impl Run {
     }
 }
 
-fn logbook(format: &Format, city: usize, trips: impl Iterator<Item = Vec<Fp>>) -> Logbook {
+pub(super) fn logbook(format: &Format, city: usize, trips: impl Iterator<Item = Vec<Fp>>) -> Logbook {
     use Attribute::{BasePay, Bonus, Distance, Duration, Tip, Wait};
     trips.fold((city, 0, 0), |(city, pay, seconds), trip| {
         let value = |attribute| format.column(attribute).value.apply(&trip).value() as i64;
@@ -74,7 +74,7 @@ fn logbook(format: &Format, city: usize, trips: impl Iterator<Item = Vec<Fp>>) -
 }
 
 /// Any under the span is 0, and any over it 16,385.
-fn net_rate(logbooks: &[Logbook], city: usize) -> Option<i64> {
+pub(super) fn net_rate(logbooks: &[Logbook], city: usize) -> Option<i64> {
     let (pay, seconds) = logbooks.iter().filter(|it| it.0 == city).fold((0, 0), |all, it| (all.0 + it.1, all.1 + it.2));
     Some((18 * pay).checked_div(5 * seconds)?.clamp(0, 16_385))
 }

@@ -53,6 +53,9 @@ impl Run {
             RetiringStep::AwaitBoundary(batch) => self.until(&format!("the window begins at {batch}"), |state| {
                 state.partitions().any(|it| it.boundary().batches() == batch).then_some(())
             })?,
+            RetiringStep::AwaitObjects(end) => self.until(&format!("{end} batches are archived"), |state| {
+                state.partitions().any(|it| it.archive().end() >= end).then_some(())
+            })?,
             RetiringStep::CheckRemaking => self.check_remaking()?,
             RetiringStep::CheckBereft(ref bereft) => {
                 let state = &self.nodes.council.current().state;

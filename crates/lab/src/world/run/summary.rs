@@ -1,5 +1,6 @@
 //! Putting summaries together from the nodes' disks, and counting the trips there again.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ledgerline_committee::PublicKey;
@@ -11,17 +12,19 @@ use ledgerline_sharing::{Digest, Field, Fp};
 use ledgerline_store::Store;
 
 use super::derived::sealed_rows;
+use super::totals::Drivers;
 use super::{GLANCE, Run};
 use crate::world::kernel;
 use crate::world::promises::Violation;
+use crate::world::query::Query;
 use crate::world::system::now;
 
 /// A trip on the disks.
-struct Stored {
-    city: usize,
+pub(super) struct Stored {
+    pub city: usize,
     /// Its driver's.
-    point: Fp,
-    row: Vec<Fp>,
+    pub point: Fp,
+    pub row: Vec<Fp>,
     /// Whether the summary is said to count it.
     is_counted: bool,
 }
@@ -31,9 +34,25 @@ fn summarised(state: &State) -> Option<Ranges> {
     Some(state.partitions().next()?.summary(state.roster())?.batches.clone())
 }
 
+/// How many of some batches' rows a summary has yet to count.
+fn rows_left(runs: &[Vec<(PublicKey, Position, usize)>], summary: Option<&Summary>) -> u64 {
+    let left = (0..).zip(runs).filter(|&(batch, _)| summary.is_none_or(|it| !it.batches.contains(batch)));
+    left.flat_map(|it| it.1).map(|run| run.2 as u64).sum()
+}
+
 impl Run {
     pub(super) fn await_summary(&self) -> Result<(), Violation> {
         self.until("a summary was made", summarised).map(drop)
+    }
+
+    pub(super) fn ask_until_summarised(&mut self, query: Query) -> Result<(), Violation> {
+        let (current, enough) = (self.nodes.council.current(), self.nodes.network.parameters().row_group_rows());
+        let runs = BTreeMap::from_iter(current.state.partitions().map(|it| (it.id, self.runs_of(it))));
+        self.ask_until(query, "the summary is not made", |state| {
+            state
+                .partitions()
+                .all(|it| it.summary(state.roster()).is_some_and(|own| rows_left(&runs[&it.id], Some(own)) < enough))
+        })
     }
 
     /// One that is being made again is of little use at first.
@@ -95,8 +114,9 @@ impl Run {
         let (network, summary) = (&self.nodes.network, partition.summary(state.roster()));
         let runs = self.runs_of(partition);
         let is_left = |batch: u64| summary.is_none_or(|it| !it.batches.contains(batch));
-        let left: usize = (0..).zip(&runs).filter(|it| is_left(it.0)).flat_map(|it| it.1).map(|run| run.2).sum();
-        if network.summarises(partition.extent.rows) && left as u64 >= network.parameters().row_group_rows() {
+        if network.summarises(partition.extent.rows)
+            && rows_left(&runs, summary) >= network.parameters().row_group_rows()
+        {
             return Err(stuck("never summarises its last rows"));
         }
         let (_scratch, stores) = self.honest_stores(partition, &summary.map(Summary::numbers).unwrap_or_default())?;
@@ -120,26 +140,49 @@ impl Run {
         let first = Derived { kind: Kind::Summary, index: 0 }.number();
         let held =
             stores.iter().flat_map(|(_, store)| store.batches(first..first + Derived::SERIES).unwrap_or_default());
-        for number in Ranges::from_iter(held.map(|it| it.id.sequence)).iter() {
+        let (mut numbers, mut totals) = (summary.map(Summary::numbers).unwrap_or_default(), Vec::new());
+        numbers.add(&Ranges::from_iter(held.map(|it| it.id.sequence)));
+        for number in numbers.iter() {
             let ((generation, page), batch) =
                 Summary::numbered(number).zip(Derived::numbered(number)).expect("it is a page");
-            let Some(&page) = format.schema().summary_pages().get(page) else { continue };
-            let is_current = summary.is_some_and(|it| it.generation == generation);
-            let wanted = count(&format, page, trips.iter().filter(|trip| trip.is_counted || !is_current));
-            // Of the power sums only the first is a count.
-            let counts_apart = if page.kind == PageKind::Drivers { page.width } else { 1 };
-            let is_right = match sealed_rows(&stores, number).map(|rows| spelt(page, &rows)) {
-                None if is_current => return Err(stuck(&format!("has no sealed sharing of {batch:?}"))),
-                None => true,
-                Some(found) if is_current => found.iter().map(|it| it.value()).eq(wanted),
-                // No other generation may count a trip that this committee was not given.
-                Some(found) => {
-                    found.iter().zip(wanted).step_by(counts_apart).all(|(found, most)| found.value() <= most)
+            let page = format.schema().summary_page(page, network.parameters().drivers_a_page());
+            let is_right = match (sealed_rows(&stores, number), summary.is_some_and(|it| it.generation == generation)) {
+                (None, true) => return Err(stuck(&format!("has no sealed sharing of {batch:?}"))),
+                (None, false) => true,
+                (Some(rows), true) if matches!(page.kind, PageKind::Totals(_)) => {
+                    totals.push(rows);
+                    true
                 }
+                (Some(rows), true) => {
+                    let wanted = count(&format, page, trips.iter().filter(|trip| trip.is_counted));
+                    spelt(page, &rows).iter().map(|it| it.value()).eq(wanted)
+                }
+                (Some(rows), false) => counts_only(&format, page, &rows, &trips),
             };
             is_right.then_some(()).ok_or(Violation::WrongDerivedBatch(batch))?;
         }
-        Ok(())
+        let drivers = Drivers::new(&format, trips.iter().filter(|trip| trip.is_counted));
+        match summary.filter(|_| partition.archive().has_begun()) {
+            Some(summary) if !summary.has_totals(format.schema()) => Err(stuck("never has its drivers' totals")),
+            Some(summary) if !drivers.are_just(&totals) => {
+                Err(Violation::WrongDerivedBatch(summary.page(format.schema().first_totals_page())))
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+/// No generation may count a trip that this committee was not given.
+fn counts_only(format: &Format, page: SummaryPage, rows: &[Vec<Fp>], trips: &[Stored]) -> bool {
+    match page.kind {
+        PageKind::Totals(_) => Drivers::new(format, trips.iter()).cover(rows),
+        PageKind::LeadingRates | PageKind::Rates(_) => Drivers::new(format, trips.iter()).outnumber(rows),
+        _ => {
+            // Of the power sums only the first is a count.
+            let counts_apart = if page.kind == PageKind::Drivers { page.width } else { 1 };
+            let pairs = spelt(page, rows).into_iter().zip(count(format, page, trips.iter()));
+            pairs.step_by(counts_apart).all(|(found, most)| found.value() <= most)
+        }
     }
 }
 
@@ -165,6 +208,9 @@ fn spelt(page: SummaryPage, rows: &[Vec<Fp>]) -> Vec<Fp> {
 
 /// Those of some trips.
 fn count<'a>(format: &Format, page: SummaryPage, trips: impl Iterator<Item = &'a Stored>) -> Vec<u64> {
+    if let PageKind::LeadingRates | PageKind::Rates(_) = page.kind {
+        return Drivers::new(format, trips).count(page);
+    }
     let width = if page.kind == PageKind::Moments { SummaryPage::MOMENTS } else { page.width };
     let mut rows = vec![vec![0; width]; page.rows];
     for Stored { city, point, row, .. } in trips {

@@ -7,7 +7,7 @@ use ledgerline_ledger::{Derived, Kind as Holds};
 
 use super::derived::PARTITION_ROWS;
 use super::keys::send;
-use super::{Dice, KeyStep, SECOND, Scenario, Step, WIDE_LINE};
+use super::{Dice, HOME_LINE, KeyStep, SECOND, Scenario, Step, WIDE_LINE};
 use crate::corrupt::Kind;
 use crate::world::query::Query;
 
@@ -47,6 +47,8 @@ pub enum RetiringStep {
     GiveUpObjects,
     /// Later steps are put off until the window begins with some batch.
     AwaitBoundary(u64),
+    /// They are put off until so many batches are in confirmed objects.
+    AwaitObjects(u64),
     /// Every node is restarted without its shares of just these batches.
     LoseShares(Range<u64>),
     /// Likewise without its fragments of the objects that have these.
@@ -180,6 +182,23 @@ impl Scenario {
         scenario.at(later, (0..4).flat_map(|driver| send(driver, 1, usize::MAX)));
         scenario.at(later, [Step::Ask(Query::Medians), Step::Settle, step(Check), Step::Ask(Query::TipsByDriver)]);
         scenario.at(later, (seed % 8 == 5).then_some(Step::Keys(KeyStep::Check)));
+        scenario
+    }
+
+    /// A job has begun, and may have summed some rounds, when every node loses the shares of the first object that is not retired.
+    pub(super) fn forced_retirement(seed: u64, dice: &mut Dice) -> Self {
+        use RetiringStep::{AwaitBoundary, AwaitObjects, LoseShares};
+        let mut scenario = Self { partition_rows: PARTITION_ROWS, ..Self::calm(4, vec![HOME_LINE; 4], SECOND * 300) };
+        // Each of these uploads is an object, and fills the window.
+        let (retired, query) = (seed % 2, [Query::FilteredMedian, Query::CountedQuartiles, Query::MedianDriver]);
+        scenario.at(Duration::ZERO, (0..2).flat_map(|driver| send(driver, 32, 0)));
+        scenario.at(Duration::ZERO, [Step::Keys(KeyStep::Archive(INDEXED_ROWS, SECOND)), step(AwaitBoundary(retired))]);
+        scenario.at(Duration::ZERO, (2..4).flat_map(|driver| send(driver, 32, 0)));
+        let ask = [step(AwaitObjects(2)), Step::Phase("forced"), Step::Ask(query[seed as usize / 2 % 3])];
+        scenario.at(Duration::ZERO, ask);
+        let pack = Derived::pack(retired as u32).number();
+        let losses = [LoseShares(retired..retired + 1), LoseShares(pack..pack + 1), AwaitBoundary(retired + 1)];
+        scenario.at(SECOND / 2 + dice.up_to(SECOND), losses.map(step).into_iter().chain([Step::Settle]));
         scenario
     }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::{Dice, HOME_LINE, SECOND, Scenario, Stage, Step, WIDE_LINE};
+use super::{Dice, HOME_LINE, KeyStep, RetiringStep, SECOND, Scenario, Stage, Step, WIDE_LINE};
 use crate::corrupt::Kind;
 use crate::world::query::Query;
 
@@ -42,6 +42,15 @@ impl Scenario {
         scenario.at(later, [Step::Contribute { driver: 7, trips: 5, repeats: 50 }, Step::Settle, Step::CheckSummary]);
         scenario.at(later, (founding_nodes..nodes).map(Step::Start).chain(splits.then_some(Step::AwaitSplit(2))));
         scenario.at(later, [ASK, Step::AwaitStage(Stage::Drawn), ASK, Step::CheckSummary, ASK]);
+        scenario
+    }
+
+    /// The same with drivers' totals, which take two pages. No row is old enough to be archived, so all can be counted again.
+    pub(super) fn totals(liar: Option<Kind>, seats: usize, seed: u64, dice: &mut Dice) -> Self {
+        let mut scenario = Self::summary(liar, seats, seed, dice);
+        let others = (20..52).map(|driver| Step::Contribute { driver, trips: 2, repeats: 0 });
+        let first = others.chain([Step::Keys(KeyStep::Archive(48, SECOND * 3600))]);
+        scenario.steps.splice(..0, first.map(|step| (Duration::ZERO, step)));
         scenario
     }
 
@@ -101,6 +110,40 @@ impl Scenario {
             scenario.at(Duration::ZERO, [Step::WatchSummary(time - std::mem::replace(&mut last, time)), step]);
         }
         scenario.at(Duration::ZERO, [Step::Phase("night"), Step::Settle]);
+        scenario
+    }
+
+    /// No disk has room for two more copies of its seat. For five minutes two of the four have room for no page, from the middle of one on.
+    pub(super) fn cramped_summary() -> Self {
+        const TRIPS: usize = 12_288;
+        let calm = Self::calm(4, vec![HOME_LINE; 4], SECOND * 360_000);
+        let mut scenario = Self { partition_rows: 4 * TRIPS as u64, ..calm };
+        scenario.at(Duration::ZERO, [Step::LeaveRoom(0..4, 40)]);
+        scenario.load(TRIPS / 256, 256);
+        scenario.at(SECOND * 10, [Step::LeaveRoom(0..4, 50), Step::AwaitStage(Stage::Made)]);
+        scenario.at(SECOND * 21 / 2, [Step::LeaveRoom(0..2, 40)]);
+        scenario.at(SECOND * 60, [Step::Phase("cramped")]);
+        scenario.at(SECOND * 300, [Step::Phase("roomy"), Step::LeaveRoom(0..4, 50), Step::CheckSummary]);
+        scenario
+    }
+
+    /// With an odd seed most rows are retired, and the partition splits, before the jobs begin and the machines slow down.
+    pub(super) fn summary_under_jobs(epoch: Duration, slowness: u32, seed: u64) -> Self {
+        let archives = seed % 2 == 1;
+        let calm = Self::calm(4, vec![if archives { WIDE_LINE } else { HOME_LINE }; 10], epoch);
+        let mut scenario = Self { founding_nodes: 5, partition_rows: PARTITION_ROWS, ..calm };
+        scenario.at(Duration::ZERO, [Step::Saturate(1)]);
+        scenario.load(16, if archives { 24 } else { 48 });
+        if archives {
+            let retire = [Step::Keys(KeyStep::Archive(48, SECOND)), Step::Retiring(RetiringStep::Check)];
+            scenario
+                .at(Duration::ZERO, retire.into_iter().chain((5..10).map(Step::Start)).chain([Step::AwaitSplit(2)]));
+        }
+        scenario.at(
+            Duration::ZERO,
+            [Step::Saturate(slowness), Step::Phase("jobs"), Step::AskUntilSummarised(Query::FilteredMedian)],
+        );
+        scenario.at(Duration::ZERO, [Step::Phase("summarised"), Step::Settle, ASK]);
         scenario
     }
 
