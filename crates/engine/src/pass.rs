@@ -88,11 +88,13 @@ impl Pass {
     }
 
     /// Whether it [reads](crate::reader) each column for the steps that need it. Masks, or many gates, take far more memory than
-    /// columns do. A driver's rows lie all over, and a study's audit takes steps of its own.
+    /// columns do. A driver's rows lie all over, and a study's audit takes steps of its own. Each figure has a header to itself,
+    /// so a chunk of those is cut for its cities anyway.
     pub fn reads_late(&self) -> bool {
         let is_small = |circuit: &Circuit| circuit.packs.is_empty() && circuit.gates.len() <= FEW_GATES;
         !matches!(self.tallies.list[..], [Tally::BothSides(_)])
             && self.rollups().next().is_none()
+            && !self.preparation.circuit.is_on_figures
             && is_small(&self.preparation.circuit)
             && is_small(&self.tallies.circuit)
     }
