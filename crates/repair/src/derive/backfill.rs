@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::select_all;
+use ledgerline_client::is_current;
 use ledgerline_committee::{Place, PublicKey, Signature, Task};
 use ledgerline_ledger::archive::Draft;
 use ledgerline_ledger::{Derivation, Entry, History, Kind, Ranges, Snapshot, Statement};
@@ -175,7 +176,8 @@ impl Deriver {
                     }
                     // The sealing is cheap, so it has a second chance by itself.
                     let first = if tries.is_empty() { sealing } else { deriving.stages };
-                    if let Some(sealer) = sealer.take() {
+                    // A late log is not the sealer's doing, and jobs go by the same marks.
+                    if let Some(sealer) = sealer.take().filter(|_| is_current(&self.seat.node.replica().current())) {
                         suspect_list.mark_coordinator(sealer, FIRST_PATIENCE.as_secs_f32());
                     }
                     tries.add(!wanted[sealing]);
