@@ -49,6 +49,8 @@ pub(super) struct SumChunk {
     pub(crate) masks: Allotment,
     pub(crate) excuses: Arc<Excuses>,
     pub(crate) crews: Arc<Crews>,
+    /// It [takes the place](Crews::own_fallback) of the job's, once that is taken.
+    pub(crate) own_fallback: Option<Fallback>,
     pub(crate) spill_store: Arc<SpillStore>,
     pub(crate) memory: usize,
     /// The same, if it lacks what the round before left.
@@ -213,7 +215,8 @@ impl Program for SumChunk {
     fn fallback(&self) -> Option<&Fallback> {
         let is_plain = self.cut.portion == Portion::Whole
             && matches!(self.cut.term, Term::Added | Term::Tested(_) | Term::Figures { .. } | Term::Recent { .. });
-        Some(&self.crews.fallback).filter(|_| is_plain && self.round.suits_crew_only())
+        let own = self.own_fallback.as_ref().filter(|_| self.crews.fallback.is_taken());
+        Some(own.unwrap_or(&self.crews.fallback)).filter(|_| is_plain && self.round.suits_crew_only())
     }
 
     /// The crew of the round before goes on from what it has kept, if the coordinator was one of it.
@@ -245,6 +248,7 @@ impl Program for SumChunk {
     }
 
     async fn run(&self, cx: &mut Context) -> Result<Self::Output, Halt> {
+        self.crews.note_keepers(cx, &self.round, self.rank);
         if cx.is_idle() {
             self.masks.discard(cx.inputs());
             return Ok(self.stow(self.crews.follow(cx, &self.round, &self.cut.runs).await?));

@@ -15,6 +15,8 @@ pub(super) struct Crews {
     pub(crate) fallback: Fallback,
     /// The results of which it has only the sums.
     followed: Mutex<BTreeSet<Digest>>,
+    /// The ranks of the chunks whose latest columns only a crew has.
+    left_to_crews: Mutex<BTreeSet<u64>>,
 }
 
 impl Crews {
@@ -25,6 +27,24 @@ impl Crews {
             lock(&self.followed).insert(cx.awaited_name());
         }
         Ok(summed)
+    }
+
+    /// Notes who will hold what an attempt keeps of a chunk.
+    pub(crate) fn note_keepers(&self, cx: &Context, round: &Round, rank: u64) {
+        let mut left_to_crews = lock(&self.left_to_crews);
+        if cx.is_crew_only() && !round.shares_columns() {
+            left_to_crews.insert(rank);
+        } else {
+            left_to_crews.remove(&rank);
+        }
+    }
+
+    /// A chunk's own fallback for its next round, if only a crew can go on from its last.
+    ///
+    /// An ordinary attempt would repeat all the earlier rounds, so such a chunk keeps its crew until that has failed it too. After
+    /// the job has fallen back, liars can thus spoil each chunk once.
+    pub(crate) fn own_fallback(&self, rank: u64) -> Option<Fallback> {
+        lock(&self.left_to_crews).contains(&rank).then(Fallback::default)
     }
 
     /// Whether this member has the columns that were kept with a result. The next round cannot go on from the sums alone.

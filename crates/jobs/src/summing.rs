@@ -82,7 +82,9 @@ impl Summing {
             let needs = if Arc::ptr_eq(&round, &leg.round) { needs.clone() } else { Needs::new(&seat, &round) };
             // The round before may be an audit's or another question's. A chunk that took that for its own would make no slices.
             let before = if round.resumes() { before } else { Slot::new() };
+            let rank = first_rank + index as u64;
             SumChunk {
+                own_fallback: post.crews.own_fallback(rank).filter(|_| !before.is_empty()),
                 restored: rows.restoration.as_ref().and_then(|it| Restored::new(it, &needs, &cut)),
                 seat,
                 round,
@@ -97,7 +99,7 @@ impl Summing {
                 spill_store: post.work.spill_store.clone(),
                 memory,
                 memory_afresh,
-                rank: first_rank + index as u64,
+                rank,
                 side_by_side,
             }
         };

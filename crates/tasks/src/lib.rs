@@ -99,8 +99,13 @@ impl Route {
     /// Whether it is still better to wait for a member that has been silent for so long. Most silences are a machine's pauses.
     fn forbears(&self, silence: Duration) -> bool {
         let at_stake = self.stake.get().map_or(Duration::ZERO, |since| since.elapsed().saturating_sub(silence));
-        self.is_repair_session || silence < MOST_FORBEARANCE.min(at_stake / 2)
+        self.is_repair_session || silence < forbearance(at_stake)
     }
+}
+
+/// The silence that is borne for the sake of so much work.
+fn forbearance(at_stake: Duration) -> Duration {
+    MOST_FORBEARANCE.min(at_stake / 2)
 }
 
 enum Delivery {
@@ -337,6 +342,7 @@ impl Tasks {
                 chronicle,
                 missing,
                 roll,
+                stake: route.stake.clone(),
                 timeout,
                 computing,
                 gives_way,
@@ -508,6 +514,7 @@ struct Driver<P: Program> {
     chronicle: watch::Sender<Aftermath>,
     missing: watch::Sender<Vec<Place>>,
     roll: Arc<Mutex<Vec<Place>>>,
+    stake: Arc<OnceLock<Instant>>,
     /// On a machine that is not busy.
     timeout: Duration,
     /// How much of that is for computing.
@@ -557,6 +564,10 @@ impl<P: Program> Driver<P> {
                 let stretch = self.timing.stretch();
                 self.worker.set_stretch(stretch);
                 self.worker.set_timeout(tasks.strain.stretch(self.timeout, self.computing));
+                if let Some(since) = self.stake.get() {
+                    let gone = tasks.detector.silent(&self.task.committee);
+                    self.worker.forbear(forbearance(since.elapsed()), gone.iter().collect());
+                }
                 let is_for_job = self.class == Class::Job;
                 let work = || tasks.strain.measure(|| self.work(first, &mut deliveries));
                 let due = if is_for_job { tasks.for_job(work) } else { work() };
@@ -631,5 +642,25 @@ impl<P: Program> Driver<P> {
                 Event::Inconclusive => _ = self.reporter.try_send(Report::Inconclusive),
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The last order that a worker has when its owner has let go.
+    fn after_dropping(prepare: fn(Running<()>) -> Running<()>) -> Pace {
+        let ((again, orders), (_, reports)) = (watch::channel(Pace::InTurn), mpsc::channel(1));
+        let (aftermath, missed) = (watch::channel(None).1, watch::channel(Vec::new()).1);
+        let (news, roll, stake) = Default::default();
+        drop(prepare(Running { reports, again, news, aftermath, missed, roll, stake, lingers: true }));
+        *orders.borrow()
+    }
+
+    #[test]
+    fn a_worker_that_is_not_to_linger_is_ended_however_it_is_dropped() {
+        assert!(after_dropping(Running::without_lingering) == Pace::Over);
+        assert!(after_dropping(|running| running) == Pace::InTurn);
     }
 }

@@ -15,7 +15,7 @@ use super::multiply::{Lender, lending};
 use crate::note::Purpose;
 use crate::{Context, Halt, Place};
 
-/// Whether crew-only attempts have failed this member in some work. All the tasks of a job share one.
+/// Whether crew-only attempts have failed this member in some work. A job's tasks share one.
 #[derive(Clone, Default)]
 pub struct Fallback(Arc<AtomicBool>);
 

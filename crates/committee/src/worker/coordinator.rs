@@ -231,7 +231,7 @@ impl<P: Program> Worker<P> {
         let (timeout, quorate) = (patience(self.host.timeout, self.coordinating.serial), self.answered().is_some());
         let State::Calling(RollCall { present, .. }) = &self.coordinating.state else { return None };
         let unheard: Vec<_> = (0..self.task.places()).filter(|place| !present.contains_key(place)).collect();
-        let wait = self.grace(&unheard, self.awaits_crew(present), timeout);
+        let wait = self.grace(&unheard, self.awaits_crew(present), timeout).max(self.wait_for_crew(present, &unheard));
         let State::Calling(call) = &mut self.coordinating.state else { return None };
         let quorate = quorate.then(|| *call.quorate.get_or_insert(now));
         let recall = now >= call.again;

@@ -1,12 +1,16 @@
 //! When an attempt is crew-only, and when the work falls back to ordinary ones.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use super::{Run, SuspectList, Worker};
 use crate::{Fallback, Input, Place, Plan, Program, Ticket};
 
 /// The timeouts that a coordinator is taken to waste by a crew-only attempt that fails after the work has fallen back.
 const RELAPSE: f32 = 2.0;
+
+/// The answers to a roll call.
+type Present = BTreeMap<Place, (Ticket, Vec<Input>)>;
 
 /// A crew-only plan that a member has joined.
 pub(super) struct Joined {
@@ -15,7 +19,28 @@ pub(super) struct Joined {
     is_relapse: bool,
 }
 
+/// How long a roll call waits for a member of the crew of the round before, and who is known to be gone.
+#[derive(Default)]
+pub(super) struct Forbearance {
+    time: Duration,
+    gone: Vec<Place>,
+}
+
 impl<P: Program> Worker<P> {
+    /// Has a roll call wait so long for a crew that it needs, but not for those who are `gone`.
+    pub fn forbear(&mut self, time: Duration, gone: Vec<Place>) {
+        self.forbearance = Forbearance { time, gone };
+    }
+
+    /// The same wait, if some of the `unheard` may only be pausing, and could complete a crew.
+    ///
+    /// Without one of it the earlier rounds are repeated. So a liar that uses up this wait costs less than one that stays away.
+    pub(super) fn wait_for_crew(&self, present: &Present, unheard: &[Place]) -> Duration {
+        let may_return = |place: &&Place| !self.forbearance.gone.contains(place) && !self.lost.contains_key(place);
+        let could_be_made_up = self.shortfalls(present).any(|short| short <= unheard.iter().filter(may_return).count());
+        if could_be_made_up { self.forbearance.time } else { Duration::ZERO }
+    }
+
     fn expects_crew_only(&self) -> bool {
         let is_first = self.coordinating.serial == 0 && self.following.values().all(|following| following.joined == 0);
         is_first && self.task.senders.is_none() && self.program.fallback().is_some_and(|fallback| !fallback.is_taken())
@@ -28,10 +53,15 @@ impl<P: Program> Worker<P> {
     }
 
     /// Whether this member has something that too few of those present have, such as what the crew of the round before has kept.
-    pub(super) fn awaits_crew(&self, present: &BTreeMap<Place, (Ticket, Vec<Input>)>) -> bool {
+    pub(super) fn awaits_crew(&self, present: &Present) -> bool {
+        self.shortfalls(present).next().is_some()
+    }
+
+    /// How many holders each such thing lacks.
+    fn shortfalls(&self, present: &Present) -> impl Iterator<Item = usize> {
         let holders = |input| present.values().filter(|(_, held)| held.contains(input)).count();
-        let mut own = present.get(&self.me).into_iter().flat_map(|(_, held)| held);
-        self.expects_crew_only() && own.any(|input| holders(input) < self.task.committee.quorum())
+        let own = present.get(&self.me).filter(|_| self.expects_crew_only()).into_iter().flat_map(|(_, held)| held);
+        own.map(move |input| self.task.committee.quorum().saturating_sub(holders(input))).filter(|&short| short > 0)
     }
 
     /// The inputs of a crew-only attempt, if this member's next is to be one. The offers are those of `sources`.

@@ -26,7 +26,7 @@ use self::admission::Admission;
 pub use self::backlog::WaitingRoom;
 use self::backlog::{Backlog, Early};
 use self::coordinator::Coordinating;
-use self::crew_only::Joined;
+use self::crew_only::{Forbearance, Joined};
 use self::left_out::Notices;
 use self::ration::Ration;
 use self::standing::Vigil;
@@ -133,6 +133,7 @@ pub struct Worker<P: Program> {
     coordinating: Coordinating,
     /// The last crew-only plan that it has joined, until another shows how that went.
     crew_only: Option<Joined>,
+    forbearance: Forbearance,
     resting: bool,
     /// Those with a plan that had a step which no link carries.
     hopeless: BTreeSet<Place>,
@@ -168,6 +169,7 @@ impl<P: Program> Worker<P> {
             coins: Prg::new(seed),
             following: BTreeMap::new(),
             crew_only: None,
+            forbearance: Forbearance::default(),
             resting: false,
             hopeless: BTreeSet::new(),
             slanderers: BTreeSet::new(),

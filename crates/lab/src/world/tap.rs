@@ -38,6 +38,35 @@ pub struct Sightings {
     pub failures: Vec<String>,
     /// `None` while all answer roll calls on time.
     pub lateness: Option<Lateness>,
+    pub stall: Stall,
+}
+
+/// Has one of a crew say no more in one crew-only attempt, as if a step of its took very long.
+#[derive(Default)]
+pub struct Stall {
+    /// Whether it is to happen in the next that has a step.
+    pub is_due: bool,
+    /// By task, the member after the coordinator in its crew-only plan.
+    seconds: BTreeMap<Digest, Place>,
+    attempt: Option<Digest>,
+}
+
+impl Stall {
+    fn holds_back(&mut self, Envelope { task, from, message, .. }: &Envelope) -> bool {
+        match message {
+            message::Message::Plan(plan) if plan.is_crew_only() => {
+                self.seconds.extend(plan.everybody().nth(1).map(|second| (*task, second)));
+                false
+            }
+            message::Message::Step { attempt, .. } if self.seconds.get(task) == Some(from) => {
+                if std::mem::take(&mut self.is_due) {
+                    self.attempt = Some(*attempt);
+                }
+                self.attempt == Some(*attempt)
+            }
+            _ => false,
+        }
+    }
 }
 
 /// Makes one member late for each roll call, as if it had to wait for memory. Transfers need little, and are spared.
@@ -97,6 +126,7 @@ impl Tap for Watcher {
         // What goes in a pouch is shown twice.
         sightings.messages += u64::from(!matches!(message, Message::Pouch(_)));
         match message {
+            Message::Task(envelope) if sightings.stall.holds_back(envelope) => return false,
             Message::Task(Envelope { task, message: message::Message::Plan(plan), .. }) => {
                 sightings.attempts.entry(*task).or_default().insert(Digest::of("sighted plan", plan));
                 sightings.coordinator = self.machine;

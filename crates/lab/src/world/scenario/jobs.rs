@@ -28,6 +28,24 @@ impl Scenario {
         scenario
     }
 
+    /// The stall is in the second of three rounds, and the other faults meet the third.
+    pub(super) fn pauses(seats: usize, trips: usize, kbit_s: u64, dice: &mut Dice) -> Self {
+        let mut scenario = Self::stocked(seats, seats, SECOND * 3600, trips, kbit_s);
+        let [one, other] = dice.some(2, seats).try_into().expect("two were asked for");
+        let job = |phase, rounds| [Step::Phase(phase), Step::Ask(Query::Sixteenths), Step::AwaitRounds(rounds)];
+        let mut time = SECOND * 20;
+        scenario.at(time, job("calm", 0).into_iter().chain([Step::Settle]));
+        for (phase, delay, member) in [("between", Duration::ZERO, one), ("amid", SECOND * 3 / 4, other)] {
+            scenario.at(time, job(phase, 2));
+            scenario.at(time + delay, [Step::Pause(member, true)]);
+            time += delay + SECOND * 2;
+            scenario.at(time, [Step::Pause(member, false), Step::Settle]);
+        }
+        scenario.at(time, job("stalled", 1).into_iter().chain([Step::StallOnce, Step::Settle]));
+        scenario.at(time, job("lost", 2).into_iter().chain([Step::Kill(one), Step::Settle]));
+        scenario
+    }
+
     /// The jobs keep the links lagging, which lengthens every timeout.
     pub(super) fn restarted_senders(trips: usize, kbit_s: u64, dice: &mut Dice) -> Self {
         let mut scenario = Self::stocked(4, 7, SECOND * 600, trips, kbit_s);
