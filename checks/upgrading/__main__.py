@@ -2,6 +2,7 @@
 One node sleeps through each live switch. Every receipt, answer and exhibit is then checked against the files."""
 
 import argparse
+import operator
 import shutil
 import subprocess
 import tempfile
@@ -15,6 +16,8 @@ from .traffic import Traffic, demand
 
 # The seconds of traffic under each release, which hold a handoff.
 STAY = 25
+# With --packs: a bound that makes row groups of 2,048 rows, and the window of the archive.
+SMALL_BOUND, INDEXED_ROWS = 131_072, 1024
 
 
 class Cooperative:
@@ -41,11 +44,37 @@ class Cooperative:
         command = [program, *self.network.command(arguments, None, 180)[1:]]
         subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
 
-    def sign(self, program: Path, *options: str) -> None:
+    def sign(self, program: Path, *act: object) -> None:
         self.petition.unlink(missing_ok=True)
         keys = sorted(self.network.home.glob("keys/group-*.key"))
         for key in keys[: len(keys) // 2 + 1]:
-            self.run(program, "group", "--key", key, "upgrade", self.petition, *options)
+            self.run(program, "group", "--key", key, *act, self.petition)
+
+    def rows(self, kind: str) -> list[int]:
+        return [partition[f"{kind}_rows"] for partition in self.network.status()["partitions"]]
+
+    def pack(self) -> None:
+        """The earlier release packs the first trips, and hands them on without their first shares."""
+        self.sign(self.network.binary, "raise-bound", 16 * SMALL_BOUND)
+        self.sign(self.network.binary, "indexed-rows", 0)
+        demand(eventually(lambda: all(self.rows("packed"))), "a partition has packed nothing")
+
+    def archive(self, packed: list[int]) -> None:
+        self.sign(self.network.binary, "archive", f"--indexed-rows={INDEXED_ROWS}", "--archive-after=5s")
+        while any(map(operator.lt, self.rows("archived"), packed)):
+            self.await_step()
+
+    def await_step(self) -> None:
+        """Nothing is retired until the summary has been made again, and every row group is in an object."""
+
+        def steps() -> list[tuple[int, int, int]]:
+            partitions = self.network.status()["partitions"]
+            return [
+                (it["summarised"], (it["archive"] or {}).get("objects", 0), it["archived_rows"]) for it in partitions
+            ]
+
+        before = steps()
+        demand(eventually(lambda: steps() != before), f"neither the summary nor the archive goes beyond {before}")
 
     def await_switch(self, indexes: Iterable[int], former: str) -> None:
         formats = [self.folder(index) / "format" for index in indexes]
@@ -59,7 +88,7 @@ class Cooperative:
     def when_ready(self, program: Path) -> None:
         """The nodes change programs by themselves, once enough have the next."""
         self.install(program)
-        self.sign(self.network.binary)
+        self.sign(self.network.binary, "upgrade")
         demand(eventually(lambda: self.network.status()["upgrade"]["due_ms"]), "the switch is never armed")
         self.switch_without_one(program)
 
@@ -67,7 +96,8 @@ class Cooperative:
         """The groups name a time. Each volunteer gives the node their file, and restarts it."""
         self.install(program)
         nodes = list(self.network.nodes())
-        self.sign(program, "--at", time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(time.time() + 20 + 4 * len(nodes))))
+        at = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(time.time() + 20 + 4 * len(nodes)))
+        self.sign(program, "upgrade", "--at", at)
         for index in nodes:
             self.run(program, "node", "upgrade", self.folder(index), f"{self.petition}.signed")
             self.network.kill({index})
@@ -92,21 +122,33 @@ def main() -> None:
     parser.add_argument("programs", nargs="+", type=Path, help="the releases' programs, the founding one first")
     parser.add_argument("--committee", type=int, default=4)
     parser.add_argument("--seed", type=int, default=1)
+    # Off by default, since the first two releases cannot pack. Give it when the third founds the network. It has no
+    # gain to measure. See journal/fourth-checks.md.
+    parser.add_argument("--packs", action="store_true", help="pack trips before the switch, and archive them after")
     options = parser.parse_args()
     first, *later = (program.resolve() for program in options.programs)
     folder = Path(tempfile.mkdtemp(prefix="ledgerline-upgrading-"))
     print(f"A run that fails leaves its files in {folder}", flush=True)
     installed = Path(shutil.copy(first, folder / "ledgerline"))
-    with Network.up(installed, folder, Settings(committee=options.committee, epoch="20s", min_drivers=1)) as network:
+    bound = SMALL_BOUND if options.packs else None
+    settings = Settings(committee=options.committee, epoch="20s", min_drivers=1, partition_rows=bound)
+    with Network.up(installed, folder, settings) as network:
         network.binary = first
         cooperative, traffic = Cooperative(network, installed), Traffic(network, options.seed)
         try:
+            traffic.send_first()
+            if options.packs:
+                cooperative.pack()
+                packed = cooperative.rows("packed")
             with traffic.running(loaders=3, analysts=3):
                 for program in later:
                     time.sleep(STAY)
                     getattr(cooperative, options.way)(program)
                 time.sleep(STAY)
             traffic.check()
+            if options.packs:
+                cooperative.archive(packed)
+                traffic.check()
             print(f"Rules {network.status()['rules']}, and all is right: {traffic.summary()}")
         finally:
             for process in cooperative.started:

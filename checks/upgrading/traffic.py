@@ -78,9 +78,11 @@ class Traffic:
         self.ended = threading.Event()
         self.has_failed = False
 
+    def send_first(self) -> None:
+        self.send(self.network.home, "first", Random(self.seed), drivers=200)
+
     @contextmanager
     def running(self, loaders: int, analysts: int) -> Iterator[None]:
-        self.send(self.network.home, "first", Random(self.seed), drivers=200)
         work = [self.load] * loaders + [self.ask] * analysts
         homes = [self.network.device(f"client-{index}") for index in range(len(work))]
         with ThreadPoolExecutor(len(work)) as pool:
