@@ -43,3 +43,4 @@ The judge now has the manual's rule, and still demands one exact set of uploads 
 | P35 | With editions only *new* drivers count. A reviewed question is [audited](../docs/reference/queries.md#the-audit), which withholds and refuses more. |
 | P37, P39 | Rates wait for an edition, unless they say `--version last`, and a reviewed job for one of its own. Sums are tested once, and refused if they fail. |
 | P42 | After a decree that did without half of the committees, `verify` needs the new key too. |
+| P141 | With under 60 owners of slots, a partition retires no more than 180 million rows. |
