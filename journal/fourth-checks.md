@@ -2,6 +2,43 @@
 
 Somebody who wrote none of the product ran these, and read the tests that others had changed. [Reliability](../docs/contributing/reliability.md) has the table of results, and [the third release's](third-checks.md) are apart.
 
+## Before the last mends
+
+The checker had seed 1. Two to six networks shared eight cores with compilers, at a load of 100 to 230 on a machine with 32, so a failed bound on time says little. A network of ten nodes took two to four cores.
+78afa717 was an optimised build with debug assertions, and has the code of 08c48623, which was a release build. Every run that was started is here.
+
+| Part | Commit | Seconds | Result |
+| --- | --- | --- | --- |
+| `answers-archive` | 78afa717 | 434 | passed: 124 answers |
+| `ordeal-archive` | 78afa717 | 701 | passed: 44 answers, 15,012 retired rows, and 145 s for the slowest demand |
+| `ordeal` | 78afa717 | 458 | **failed** by [the judge's error](#the-judge-was-wrong-about-ten-drivers): 142 answers |
+| `ordeal-mixed` | 08c48623 | 508 | **failed** likewise |
+| `soak-archive` | 78afa717 | 1,506 | **failed:** one job waited over 180 s in a queue. Its 51 answers were exact |
+| `ordeal-archive-decrees` | 78afa717 | 982 | **failed:** the median driver took over 180 s, a node was found dead, and the judge erred as above. Its 29 answers were exact |
+| `cases` | 08c48623 | 1,132 | passed |
+| `clocks` | 08c48623 | 192 | passed |
+| `cities` | 08c48623 | 119 | passed. A first try was stopped after 58 s, to lower the load |
+| `withdrawals` | 08c48623 | 513 | passed |
+
+- **The summary stood still.** In `soak-archive` one partition made no page for twenty minutes, while it made packs and key tables, and went on within seconds of the last job. In the ordeal it was 367 batches behind, so each median driver added 17,000 rows. Pages have since ceased to wait for jobs.
+- **Each committee fetches again.** With epochs of 20 and 40 s, a job spent 6 to 13 s of each on fetching a few hundred archived rows from 30 or 40 tiny objects. It did so even where a partial sum already stood for all its chunks. That is K20.
+- **The dead node** was reported 0.1 s after `local recover` had restarted it, and had logged no error. The checker put the old process's id back just then, and its watcher kills a node whose id is dead. That race is closed. It fits the time, but not the exit code in the record, so the cause is not proven.
+
+### Upgrades under load
+
+Three drivers' devices and three analysts never stopped, and one node slept through each switch. Every receipt, answer and exhibit was right on 08c48623.
+
+| From | Way | Receipts | Answers | Longest pause in saving |
+| --- | --- | --- | --- | --- |
+| bc11aa1 | `at_a_time` | 2,840 | 150 | 8 s |
+| 49f3c0c | `at_a_time` | 2,288 | 147 | 11 s |
+| 5bdaa8b | `when_ready --packs`, and again once the packs were archived | 1,664 | 27 | 14 s |
+
+`--packs` is new, and took four tries. In the first it asked for too few packs, and the old release rightly made none in one partition.
+The next two passed the check after the switch, and then gave up on the archive: first after 180 s, and then after 180 s with no step of the summary. Neither had stalled.
+**A partition that turns the archive on retires nothing until its whole backlog is in objects,** since the generation of the summary that a retirement needs waits behind every pack and key table. The third run had 65 objects and no retired row after 13 handoffs.
+It was then restarted by hand. It retired 44,128 rows in three minutes, and its totals were exactly those of the 86,242 trips that had been sent. The check now counts objects as steps, and has larger row groups.
+
 ## The judge was wrong about ten drivers
 
 `ordeal` and `ordeal-mixed` both failed at once, with 27 and 16 versions that "wrongly counted" withdrawn uploads. That looked like a wrong answer.
@@ -22,10 +59,34 @@ The judge now has the manual's rule, and still demands one exact set of uploads 
 | The long read of the archive | **Looser, twice.** Its lines went from 300 to 2,500 kbit/s, and no test has the slow case, which never ends (K20). Then three of five jobs had to meet a handoff, where all five had. Each must still end, and be exact |
 | The median driver reads no archive | **Looser.** It demanded that no job without a fresh withdrawal fetch anything, and now that three jobs fetch nothing |
 | The archive's long checks | **Lighter,** after they had failed: epochs of 40 s for 24 and then 30, and seven minutes for ten. No bound changed |
-| A study that answers nothing, with ten uploads for one | As strict: the client now refuses the smaller one, and the assertions are the same. That commit added no test of the refusal |
+| A study that answers nothing, with ten uploads for one | As strict: the client now refuses the smaller one, and the assertions are the same. The refusal has a test of its own |
 | A lone job's turn, six hours for six minutes | It follows the rule. Nothing shows that the turn lasts until just before then |
 | Liars on the roster of 100 | As strict: the case that was dropped is back |
+| Two handoffs that demand a pack or a key table | As strict: they lose more batches, since a committee that lacks only a few now keeps its seat |
+| Chunks that have left different members out | As strict: it counts the further attempts, where it took half as many bytes again for a sign of them |
+| H10's expected failure, among twelve seeds for three | **Looser,** a little. Three no longer showed the bug. It stops at the first violation, so a worse one in a later seed goes unseen |
+| An archived withdrawal | Stricter: it has its finished draft again |
 | `hold_back`, and the life of a re-sharing that passes a member over | The same 15 s, under a new name |
+
+## Second reading of new rules
+
+These were read, and not attacked by running.
+
+| Rule | Finding |
+| --- | --- |
+| A committee that has only to catch up keeps its seat | None. Liars who claim to hold batches can hold a handoff up until it is drawn again, and the rule then lapses |
+| A chunk keeps its crew after the job has fallen back | Liars can spoil each chunk once, where they could spoil one |
+| Pages do not wait for jobs, and need less room | None |
+| `exclude --unreadable` counts silent owners as holders | Owners who register and answer no census can keep a lost object from being given up, until they are expelled. Beside 200 fragments, 56 slots suffice |
+| The groups with most absent slots lose theirs first | Liars who are spread over many groups can still push out an honest group with more absent slots than each of theirs |
+
+## What the checker does not check
+
+It judges 47 of the 147 numbered promises by name. They include the five of the brief. Most others have ordinary tests, which the list names.
+
+- It holds a node to 4 GB (P53), where 1 GB is promised (P135). It reports the peak, which was 692 MB in the runs above.
+- No part has the brief's size, so P14 rests on [the runs at full size](full-size-on-home-links.md).
+- P7 is checked on real nodes only by a search of files and logs.
 
 ## Promises that are weaker than they were
 
