@@ -78,4 +78,4 @@ It then fills up and refuses uploads, until nodes are added. A retirement by for
 | Drivers of a given-up retired object count as new in a pool of over 1,024 | only the object named them. To count none of that partition's drivers again would end editions there |
 | Encrypted tags outlast a withdrawal | they are under the driver's key, so that a new phone can read them. A key that the committee could erase would need a job for each recall |
 
-Each has an `open_bugs` test. The test of withdrawals of archived uploads, which had come to have only a keyed table, now runs against that and against a finished draft.
+Each has an `open_bugs` test, as has the bound of 1,024 drivers that one retirement names. The test of withdrawals of archived uploads, which had come to have only a keyed table, now runs against that and against a finished draft.

@@ -51,6 +51,27 @@ The state gained 0.9 kB a step, in which there are two jobs, a withdrawal and a 
 Both runs were made before an archiving partition's summary had totals for every driver who has ever uploaded. Those are 8.2 kB a driver at 512 cities, in each of two generations, so **handoffs now grow with the drivers**, up to 182,000 a partition.
 By `plan`'s assumptions that adds 1.5 GB to a seat in year 1 and 3 GB in year 5, after which the totals are dropped.
 
+### A hundred objects
+
+    ledgerline-lab bench life --nodes 8 --committee 4 --object-rows 512 --objects 100
+
+Nothing in the nodes had held the earlier runs to 13 objects: they were stopped for lack of time. This one, of 78afa717 with seed 737121984, took 39 minutes for 96 steps and nine storms, retired 55,832 rows, and had every answer right.
+It had a loopback interface of its own, and four cores that it shared with compilers and tests, so its bytes can be trusted and its seconds cannot. A first try with objects of 256 rows ended in its first step, since the regression had too few drivers.
+
+| The median of a tenth of the steps | The second | The last | Change |
+| --- | --- | --- | --- |
+| a handoff, MB | 44.9 | 66.6 | **+48%** |
+| memory, MB | 252 | 261 | +3% |
+| a receipt, s | 0.13 | 0.13 | +4% |
+| a median, s | 0.77 | 0.51 | -34% |
+| its traffic, MB | 1.85 | 1.58 | -15% |
+| a seat's disk, MB | 9.8 | 11.8 | +20% |
+| the state, kB | 24 | 84 | +248% |
+
+**The target of 10% is missed for handoffs.** The cheapest of each tenth rose from 43 to 55 MB, about as the seat did. The seat grew mostly in two steps of 0.7 MB, at 36 and 72 objects, which would fit pages of drivers' totals; we did not look.
+The rest is in single steps of up to 99 MB. The figure has all that crossed the interface but the leaver's own fragments, so those may be fragments that were evened out or repaired meanwhile. That was not told apart.
+The state still gained about 0.75 kB a step at the end, so 39 minutes cannot show whether it levels off. Afterwards the median driver took 1.1 s, and a median that read the archive 16.6 s.
+
 ## The forecast
 
 `plan --committee 22 --trips-each 12`, for 800 nodes. It does not forecast memory.

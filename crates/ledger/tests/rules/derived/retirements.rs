@@ -426,6 +426,19 @@ mod open_bugs {
         assert!(exclude(&mut log, target, 3).is_err(), "given up after its owners came back");
     }
 
+    /// D13. Members name the first 1,024, and the records that name the rest end at the boundary.
+    #[test]
+    #[should_panic(expected = "some of them count as new")]
+    fn a_retirement_can_name_all_the_drivers_whose_batches_were_given_up() {
+        let (mut log, _) = ripe();
+        let bereft = (0..1100).map(|it| Span::locate(&driver(it))).collect();
+        _ = log.retire_on(Retirement { bereft, ..log.word(2) }, ALL);
+        assert!(
+            (0..1100).all(|it| log.state.may_repeat(log.state.position(), &driver(it))),
+            "some of them count as new"
+        );
+    }
+
     /// Whether the driver of a retired object counts as new once that is given up, in a pool with so many more.
     fn is_new_again(others: u32) -> bool {
         let mut charter = charter(4, 3);
