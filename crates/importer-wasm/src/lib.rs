@@ -6,14 +6,10 @@
 #![expect(unsafe_code, reason = "an export needs an unmangled name")]
 
 use std::cell::RefCell;
-use std::hint::black_box;
 
 use ledgerline_query::Schema;
 use ledgerline_trips::import::{Export, Form, ImportError, Said};
 use serde::{Deserialize, Serialize};
-
-/// About what an export of 20,000 trips takes. A page of it that is never written costs a phone nothing.
-const HEAP_BYTES: usize = 48 << 20;
 
 thread_local! {
     static BUFFER: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
@@ -78,8 +74,6 @@ pub extern "C" fn response() -> *const u8 {
 fn serve<'a>(export: &'a mut Option<Export>, request: Request, mut bytes: &[u8]) -> Result<Response<'a>, ImportError> {
     match request {
         Request::Open { files, sheet } => {
-            // The allocator would take memory 64 kB at a time, and each time is slow. It keeps what is given back.
-            drop(black_box(Vec::<u8>::with_capacity(HEAP_BYTES)));
             let file = |(name, length)| (name, bytes.split_off(..length).expect("the files follow").to_vec());
             let opened = Export::open_sheet(files.into_iter().map(file).collect(), sheet.as_deref())?;
             Ok(Response::Headings(export.insert(opened).table.header()))
