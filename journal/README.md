@@ -105,6 +105,7 @@ One file for each decision: the problem, the options that were tried, their numb
 - [Derived batches, and which columns pay](derived-batches.md): committees store what jobs compute again and again
 - [Summaries: a median that does not read old rows](summaries.md): counts by city and cent, kept as shares
 - [Never without a summary](standing-summaries.md): a summary outlasts handoffs and erasures
+- [A summary that is late, or missing](summaries-on-time.md): room on the disk, jobs without a pause, the first making, and free pages
 - [Running figures for the median driver](running-figures.md): each driver's rate before and after each upload
 
 ## Links

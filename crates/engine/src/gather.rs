@@ -92,6 +92,21 @@ impl Portion {
 pub type Gathered = (Portion, Vec<(usize, Range<usize>)>);
 
 impl ChunkLimit {
+    /// For chunks that may be cut anywhere, and cost the same whoever their drivers are.
+    pub fn plain(rows: usize, runs: usize) -> Self {
+        Self {
+            rows,
+            runs,
+            drivers: None,
+            short_runs: runs,
+            short_drivers: runs,
+            sparse_rows: [0; 2],
+            cities: 1,
+            closes_in_parts: false,
+            stretch: 1,
+        }
+    }
+
     /// Cuts all of a partition's runs into chunks.
     ///
     /// # Panics

@@ -21,7 +21,7 @@ use ledgerline_committee::message::Envelope;
 use ledgerline_committee::pouch::Pouch;
 use ledgerline_committee::{
     Class, Committee, Conduct, EpochSecret, Event, Host, Keys, Place, Program, PublicKey, Scheduler, SuspectList, Task,
-    WaitingRoom, Worker, Yielding, message,
+    WaitingRoom, Worker, Yielding, budget, message,
 };
 use ledgerline_ledger::{Seats, Snapshot};
 use ledgerline_messages::wire::Message;
@@ -475,6 +475,8 @@ impl Tasks {
     }
 
     /// Gives memory back whenever the node falls quiet, and again once its idle links have closed.
+    ///
+    /// A busy node does so when it nears its budget, which counts no free pages. See journal/summaries-on-time.md.
     pub async fn tidy(self: Arc<Self>) -> Result<(), NodeError> {
         loop {
             self.worked.notified().await;
@@ -483,6 +485,10 @@ impl Tasks {
                     self.worked.notify_one();
                     break;
                 }
+                blocking(memory::give_back).await;
+            }
+            // Simulated nodes share a process.
+            if ledgerline_net::simulator::installed().is_none() && memory::is_short(budget::TOTAL as u64, 0) {
                 blocking(memory::give_back).await;
             }
             sleep(TIMEOUT).await;

@@ -66,17 +66,7 @@ impl ChangeCircuit {
     /// How much one attempt may take. If it keeps its `drivers` whole, a longer one is in pieces.
     pub fn limit(&self, keeps_drivers_whole: bool) -> ChunkLimit {
         let runs = (BUDGET_WITH_MASKS / self.held(1, 1, 2)).clamp(1, MOST_LOGBOOKS);
-        ChunkLimit {
-            rows: MOST_ROWS,
-            runs,
-            drivers: keeps_drivers_whole.then_some(runs),
-            short_runs: runs,
-            short_drivers: runs,
-            sparse_rows: [0; 2],
-            cities: 1,
-            closes_in_parts: false,
-            stretch: 1,
-        }
+        ChunkLimit { drivers: keeps_drivers_whole.then_some(runs), ..ChunkLimit::plain(MOST_ROWS, runs) }
     }
 
     /// Roughly how many bytes an update's attempt at so many logbooks holds.

@@ -81,18 +81,7 @@ impl SummaryCircuit {
     pub fn limit(&self) -> ChunkLimit {
         let [for_a_row, for_a_run] = self.held();
         let (rows, runs) = (ROW_BUDGET / for_a_row, (RUN_BUDGET / for_a_run).max(1));
-        let cities = self.page.rows;
-        ChunkLimit {
-            rows,
-            runs,
-            drivers: None,
-            short_runs: runs,
-            short_drivers: runs,
-            sparse_rows: [0; 2],
-            cities,
-            closes_in_parts: false,
-            stretch: 1,
-        }
+        ChunkLimit { cities: self.page.rows, ..ChunkLimit::plain(rows, runs) }
     }
 
     /// Roughly how many bytes an attempt on some runs holds.
