@@ -96,6 +96,7 @@ One file for each decision: the problem, the options that were tried, their numb
 - [Measuring on home links](home-links.md): benchmarks run behind capped links
 - [Where a job's time goes](job-time.md): one streamed attempt a round
 - [Where a job's time goes on one committee](where-the-time-goes.md): phases of a round, from the nodes' logs
+- [Keeping crews through pauses and fallbacks](keeping-crews.md): why a fallback repeated a scan's earlier rounds, the median driver's reads, and slow restocking
 - [Why a job left half of its link idle](filling-links-in-jobs.md): why more or larger chunks gained nothing
 - [The hops of a round, and the size of a chunk](a-rounds-hops.md): counting a round's hops, and cutting them
 - [The home's steps](the-homes-steps.md): what the home does while all links are idle

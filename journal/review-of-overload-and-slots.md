@@ -10,7 +10,7 @@ The rules that came out of [the run at full size](full-size-on-home-links.md), a
 | A relay could put a cut from the old boundary back in the cache after it was cleared | suspected | The boundary is in the cache's key. No test has that race |
 | Eight repairs of fragments pass the check of their allowance before any is charged, and the overdraft is forgiven. So each alarm buys eight | certain | Open |
 | Liars with 129 slots who miss a registration end honest absentees' hour too. Those slots may pass to other liars, and the returning owners then hand their fragments over | suspected | Open. The groups' caps bound each round, and the simulation of lying slots does not have this rule |
-| A slow log gives an honest sealer 20 marks on the list that jobs share, so liars need about 40 each to stand out, where three did | suspected | Open |
+| A slow log gives an honest sealer 20 marks on the list that jobs share, so liars need about 40 each to stand out, where three did | suspected | [Mended](keeping-crews.md#a-sealers-marks), with no test |
 | The test of withdrawals of archived uploads now has only a keyed table, where it had a finished draft | certain | Open. Its assertions are the same |
 
 Nothing was found in a job's waiting out a pause, which lasts at most 3 s and only in first attempts; in refills of masks, whose seeds are fresh; or in the size of kept answers, at most 197 kB.
