@@ -19,15 +19,15 @@ pub(super) struct Joined {
     is_relapse: bool,
 }
 
-/// How long a roll call waits for a member of the crew of the round before, and who is known to be gone.
+/// How long a pause is borne, and who is known to be gone.
 #[derive(Default)]
 pub(super) struct Forbearance {
-    time: Duration,
+    pub time: Duration,
     gone: Vec<Place>,
 }
 
 impl<P: Program> Worker<P> {
-    /// Has a roll call wait so long for a crew that it needs, but not for those who are `gone`.
+    /// Has it bear a member's pause for so long, where going on without that would repeat earlier work. Those who are `gone` are not pausing.
     pub fn forbear(&mut self, time: Duration, gone: Vec<Place>) {
         self.forbearance = Forbearance { time, gone };
     }

@@ -138,11 +138,13 @@ impl<P: Program> Worker<P> {
     /// Gives up on an attempt that has lost a timeout, and most of its time, to members who are now known as laggards.
     ///
     /// Its coordinator starts again without them, and strikes nobody. It does so only once for each liar that there could
-    /// be, so that on a slow network some attempt is given its full time.
+    /// be, so that on a slow network some attempt is given its full time. One pause can make a laggard, so any that its job
+    /// [bears](Self::forbear) is waited out first.
     pub(super) fn lose_patience(&mut self, coordinator: Place, now: Duration) {
         let Some(run) = self.following.get(&coordinator).and_then(|following| following.run.as_ref()) else { return };
         let (Vigil { began, lost, disowned, .. }, plan) = (&run.vigil, &run.attempt.setting.plan);
-        if *disowned || *lost < run.timeout.max((now - began.unwrap_or(now)) / 2) || !run.attempt.is_running() {
+        let patience = run.timeout.max(self.forbearance.time);
+        if *disowned || *lost < patience.max((now - began.unwrap_or(now)) / 2) || !run.attempt.is_running() {
             return;
         }
         let others = |places: Vec<Place>| places.into_iter().filter(|&place| !self.is_laggard(place)).count();
