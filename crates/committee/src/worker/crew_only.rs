@@ -35,10 +35,11 @@ impl<P: Program> Worker<P> {
     /// The same wait, if some of the `unheard` may only be pausing, and could complete a crew.
     ///
     /// Without one of it the earlier rounds are repeated. So a liar that uses up this wait costs less than one that stays away.
+    /// Only the first in turn waits, or each would give way to the next, which would begin to wait anew.
     pub(super) fn wait_for_crew(&self, present: &Present, unheard: &[Place]) -> Duration {
         let may_return = |place: &&Place| !self.forbearance.gone.contains(place) && !self.lost.contains_key(place);
         let could_be_made_up = self.shortfalls(present).any(|short| short <= unheard.iter().filter(may_return).count());
-        if could_be_made_up { self.forbearance.time } else { Duration::ZERO }
+        if could_be_made_up && self.turns().first() == Some(&self.me) { self.forbearance.time } else { Duration::ZERO }
     }
 
     fn expects_crew_only(&self) -> bool {
