@@ -121,7 +121,9 @@ One file for each decision: the problem, the options that were tried, their numb
 ## Repair
 
 - [Topping up](topping-up.md): a resharing needs every old holder's signature, or its silence
+- [Top-ups keep their own time](urgent-top-ups.md): a small one has the lane and the waits of a rescue
 - [Handoffs](handoffs.md): Draw, Seat and Release
+- [Seat waits for a committee that is only behind](patient-seats.md): an empty committee replaces none that can catch up
 - [Convoys](convoys.md): one leader runs many repair sessions, under one entry
 - [Filling the links in a repair](repair-speed.md): senders and kings go round the committee
 - [Moving less in a repair](moving-less.md): no far cheaper repair keeps the promise
