@@ -219,9 +219,19 @@ impl Repairer {
             }
         };
         timing.timeout(READYING, join_all(fellows.among(self.present()).iter().map(ask))).await;
-        let (present, mut floor) = (self.present(), self.floor_of(claim.is_derived));
-        let rivals = floor.claimants(stands).among(present);
+        let heeded = self.present().without(self.need_not_await(batches));
+        let mut floor = self.floor_of(claim.is_derived);
+        let rivals = floor.claimants(stands).among(heeded);
         Some(if rivals.is_empty() { Ok(Lead::new(self, &mut floor, claim.is_derived)) } else { Err(rivals) })
+    }
+
+    /// An urgent top-up goes beside the repair pipelines of fellows who lack much more. Those take minutes, and may carry none of its batches.
+    fn need_not_await(&self, batches: &Ranges) -> Seats {
+        let (current, tenure) = (self.seat.node.replica().current(), self.seat.tenure.number);
+        let Some((_, own)) = custody_of(&self.seat, &current).filter(|_| self.is_urgent(tenure, batches)) else {
+            return Seats::default();
+        };
+        (0..own.committee.n()).filter(|&seat| own.lacked(seat).is_some_and(|it| !self.is_urgent(tenure, &it))).collect()
     }
 
     /// The members who lack any of some batches and are not absent, and the last re-sharing of any like those.

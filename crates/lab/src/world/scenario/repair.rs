@@ -48,7 +48,8 @@ impl Scenario {
             Step::FirstMembers(3..4, |node| Step::Pause(node, false)),
         ];
         scenario.at(SECOND * 50, miss);
-        scenario.at(SECOND * 50, [Step::Phase("top-up"), Step::AwaitTopUp, Step::Phase("rest"), Step::AwaitResharing]);
+        scenario
+            .at(SECOND * 50, [Step::Phase("top-up"), Step::AwaitTopUp(0), Step::Phase("rest"), Step::AwaitResharing]);
         scenario
     }
 
@@ -67,8 +68,25 @@ impl Scenario {
             ];
             scenario.at(SECOND * (80 + 3 * turn as u32), miss);
         }
-        let end = [Step::Phase("top-up"), Step::AwaitTopUp, Step::Phase("rest"), Step::NarrowNodes(1_000_000)];
+        let end = [Step::Phase("top-up"), Step::AwaitTopUp(0), Step::Phase("rest"), Step::NarrowNodes(1_000_000)];
         scenario.at(SECOND * (80 + 6 * seats as u32), end);
+        scenario
+    }
+
+    pub(super) fn top_up_amid_refill(seats: usize, trips: usize, kbit_s: u64) -> Self {
+        let mut scenario = Self::calm(seats, vec![HOME_LINE; seats], SECOND * 3600);
+        scenario.load(trips.div_ceil(TRIPS_EACH), TRIPS_EACH);
+        let loss = [Step::AwaitHonestHolders, Step::NarrowNodes(kbit_s), Step::LoseSaved(1), Step::Start(1)];
+        scenario.at(SECOND * 20, loss);
+        let miss = [
+            Step::Pause(3, true),
+            Step::Contribute { driver: 1000, trips: 12, repeats: 0 },
+            Step::Settle,
+            Step::Pause(3, false),
+        ];
+        scenario.at(SECOND * 60, miss);
+        let end = [Step::Phase("top-up"), Step::AwaitTopUp(1), Step::Phase("rest"), Step::AwaitTopUp(0)];
+        scenario.at(SECOND * 60, end);
         scenario
     }
 
