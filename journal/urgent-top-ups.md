@@ -25,9 +25,20 @@ The bound was a quarter of a part, which is about 17 batches of one upload each.
 | 13 seats, 12,000 trips, seed 0 | 196 | 52 | |
 | 7 seats, 8,000 trips at 2,000 kbit/s, where the jobs end before most misses | 0.9 | 10.4 | |
 
+## A second cause
+
+With that mend, at full size, a partition with all 22 members and no handoff still had 11 to 13 full holders for two minutes, and a job waited. One member led all that time, with an entry every 10 to 22 s. Then four others led within seven seconds.
+That looks like one long top-up. Each part that a leader brings lengthens its hold on the floor, up to three minutes, even for those whose batches it does not carry.
+
+So an urgent top-up no longer waits for a fellow that lacks more than a part. At worst a part is carried twice.
+In `world --scenario top-up-amid-refill --committee 7 --trips 12000 --kbit 1500 --seed 0` it took 187 s before, and 4.8 s after. The long one ended after 214 s and 179. This has not run at full size.
+
+**Not mended.** In the storm that followed, a committee with 17 members left logged no top-up for six minutes. One leader took 256 s to fail, and then rescue after rescue failed, for want of receivers or signers.
+Why is not known, nor whether the shorter waits have a part in it. And a rescue of bulk under jobs moved only about 4 batches a minute.
+
 ## Wrong guesses
 
-- **That top-ups were too slow because each member leads for itself.** [A leader that carries what its fellows lack](urgent-top-ups.patch) gained nothing. The records agree: a partition made about three top-ups a minute, nearly all of one batch.
+- **That top-ups were too slow because each member leads for itself.** [A leader that carries what its fellows lack](urgent-top-ups.patch) gained nothing in that scenario. In the first storm a partition made about three top-ups a minute, nearly all of one batch.
 - **That handoffs starved under unbroken jobs.** The median moving partition logged 15 to 23 loads a minute with no jobs, and 9 to 15 in the storm. At 6 MB a load that is 19 to 29 Mbit/s a member, and 11 to 19.
   So they had about the third of the line that [they are meant to](repairs-that-give-way.md), and 312 loads need 20 to 35 minutes. The shares were left alone. Why an idle handoff used only half of the line there was not traced.
 
