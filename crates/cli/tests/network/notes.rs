@@ -116,6 +116,21 @@ fn a_stack_counts_each_second_once_and_is_known_again_if_its_orders_were_saved_w
 }
 
 #[test]
+fn an_activity_that_was_saved_at_another_zones_hour_does_not_count_again_at_its_citys() {
+    let network = up();
+    let activity = json!([{
+        "employer": "lyft", "status": "completed", "type": "rideshare", "start_date": "2024-06-15T15:00:00Z",
+        "duration": 1200, "timezone": "America/Denver", "distance": "4.0", "distance_unit": "miles",
+        "income": {"currency": "USD", "pay": "8.00"},
+    }]);
+    let sent = |options: &str| send(&network, &[&activity.to_string()], &format!("--set city=boston {options}"));
+    sent("").fails(2, "is not the time zone of boston");
+    sent("--timezone America/Denver").ok();
+    assert_eq!(sent("--timezone America/New_York").ok().last().unwrap()["left_out"], json!([0]));
+    assert_eq!(network.totals()[0][0], 1);
+}
+
+#[test]
 fn an_odd_cell_is_asked_about_and_three_rows_are_shown_as_they_were_read() {
     let network = up();
     let table = [
