@@ -72,3 +72,20 @@ with other work on it, at loads of 20 to 250 on 32 cores, so only those that wer
 
 The page also formats its list of trips only when that is opened. What is left is flat: nine tenths is in the importer, where no function has over 8%.
 Each cell is a `String`, and each row looks its columns up by name. Resolving a recipe to positions once, and borrowing the cells, should be tried next.
+
+## A second try
+
+A profile in Chromium was as flat: patterns 11%, the allocator 9%, finding columns 6%, and 18% in sorting out a table's captions and totals. Only the last was waste of a kind.
+
+These are the main thread's milliseconds for compiling, opening and reading, in a new Node.js each time, by turns, at a load of about 110. Each is a median with its range, and only those of one row can be compared. All gave the same form.
+
+| Change | Uber's zip, before; after | A driver's table, before; after | Runs |
+| --- | --- | --- | --- |
+| **Kept:** a row's amounts are tried before its times, lower case is made on the stack, a column takes one lookup, and ISO times skip the patterns | 1,324 (1,219 to 1,517); 1,358 (1,067 to 1,513) | 1,260 (1,129 to 1,313); 1,042 (943 to 1,236) | 12 |
+| That, and 48 MB of heap taken at once, since the allocator grows by 64 kB | 1,289 (1,028 to 1,524); 1,227 (1,018 to 1,386) | 1,312 (1,100 to 1,479); 1,032 (897 to 1,090) | 9 |
+| Both, and a faster hash for the four maps of rows | 1,289; 1,281 (1,118 to 1,507) | 1,312; 1,025 (925 to 1,124) | 9 |
+
+So a table takes a sixth less, and Uber's zip the same. The last two changes showed nothing, and were dropped. The parts of the first were not timed apart. The importer went from 1,154 to 1,166 kB gzipped.
+**The aim is still not shown.** Slowed four times, at a load of 110, the zip took 5.6 to 6.9 s and the table 5.7 s. It has never been timed on an idle machine.
+
+One of some 70 runs of the builds with that heap ended in "memory access out of bounds", in safe Rust, under Node.js 20. The same module and file then passed 32 times, so I take it for the engine's, and did not find the cause.
