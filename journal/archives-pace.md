@@ -1,6 +1,6 @@
 # The archive's pace, and its cost over a life
 
-The archive must outrun a partition's intake of 5.9 padded rows a second three times over, and cost no more late in a network's life than early. **Neither has been shown.** This is how far the measurements got.
+The archive must outrun a partition's intake of 5.9 padded rows a second three times over, and cost no more late in a network's life than early. **The first has not been shown, and the second is missed for handoffs.** This is how far the measurements got.
 
 ## One committee of 22 on home links
 
@@ -30,6 +30,18 @@ If more is needed, the next step is to make several parts of a pack or a page at
 
 **A committee that is behind retires nothing.** Tables and packs go before the summary's pages, and no object is retired until the summary counts it. Four members on an overloaded machine, with a window of 2,000 rows, took as long over each object
 as the next took to arrive. In eight minutes they confirmed six objects and counted none.
+
+## One committee of 7, and why the benchmark never ends
+
+    ledgerline-lab bench home --committee 7 --rows 10000 --measure archive --only median,regression --job-every 60 --extra-delay 0 --runs 1 --pause 5
+
+This is one run of 78afa717, with seed 1361360863, on four cores that compilers shared. It confirmed its first five objects after 102, 162, 214, 263 and 314 s. Each has at least a sixth of the rows,
+so **packing, keying, encrypting and spreading went at 26 rows a second or more, and 32 or more over the last three.** That is over four times the intake, but for seven members, and without the summary, the repair and retiring.
+Of an object's 50 s, its two packs took about 30, encrypting 18 and all else 2. After that the committee kept up with the uploads.
+
+It then waited twelve minutes for a summary that nobody began, and we stopped it. We first blamed the jobs, since pages waited for those. **The fault is the benchmark's.** It waits for the summary before it starts the repair.
+But a partition of under 524,288 rows keeps none until a table is settled, and that takes the repair's Release. So at any smaller size it waits for six hours and fails, the command above for 22 members included.
+That was found by reading, and fits the nodes' logs. The mend should be to drop `is_counted` from `is_archived` in `bench/jobs/home/archiving.rs`, which has the summary timed with retiring. It has not been tried.
 
 ## A long life
 
