@@ -177,3 +177,55 @@ Each commit's own lab drove it, with a new seed each time, and checked every ans
 
 The first version sends about 50 bytes a trip after each job. The newer then refills its stock of masks, and after the last job it most likely made the stored products that this had put in demand.
 Medians are two to three times as fast here, on a quarter to a tenth of the bytes if what follows them is counted. **Loading takes twice as long, a node holds nearly twice the memory, and a plain regression takes 0.1 s longer.**
+
+## A day in little, and repairs
+
+This is `5bdaa8b` against `08c48623`, by turns, on an AMD EPYC of 32 virtual cores, with the folders in memory: 22 seats with a core each, 50 Mbit/s and 60 ms.
+Six runs had to fit in an hour, so the pool is small: 40,000 trips, in 128 cities so that it has a summary. The newer lab drove both, and checked every answer of the runs that ended.
+
+    B="ledgerline-lab bench home --committee 22 --rows 40000 --cities 128 --charter=--partition-rows=150000 --seed 1 --extra-delay 0 --runs 1 \
+        --program PROGRAM --keep FOLDER --only median,driver-median,windowed-median,regression"
+    $B --derive --measure status
+    $B --pause 4 --job-every 15 --lull 12 --measure day
+    $B --pause 4 --job-every 15 --lull 12 --measure repair,busy-repair
+
+**The newer has two runs, not three.** Its third had only 259 s left of the hour, where its other two days took 305 and 309 s. It was cut off, printed no waits, and its answers were not checked.
+
+| The day, s | `5bdaa8b` | `08c48623` |
+| --- | --- | --- |
+| how many jobs; receipts | 20 each; 130, 129, 133 | 22, 23; 145, 147 |
+| jobs: median | 16.79, 13.72, 13.90 | 8.47, 8.58 |
+| p95 | 44.01, 43.79, 43.53 | 14.17, 15.20 |
+| median by city: median; worst | 18.01, 16.97, 13.90; 34.76, 31.92, 29.93 | 6.19, 6.25; 10.33, 10.39 |
+| median driver | 39.07, 35.42, 39.99; 60.15, 55.09, 51.60 | 11.55, 12.34; 19.25, 18.93 |
+| windowed median | 16.79, 13.72, 14.98; 40.70, 41.04, 43.53 | 8.87, 8.63; 13.16, 12.16 |
+| regression | 4.16, 2.90, 3.73; 14.69, 10.90, 13.56 | 2.57, 2.57; 3.21, 3.15 |
+| receipts: median | 1.78, 1.72, 1.84 | 1.27, 1.27 |
+| p95 | 6.31, 6.01, 5.83 | 1.89, 1.82 |
+| p99; worst | 8.58, 7.78, 7.63; 8.70, 8.14, 7.98 | 2.10, 2.14; 2.39, 3.26 |
+| from the first draw until both dead members are replaced | 94.3, 96.1, 98.5 | 99.1, 94.3 |
+| MB sent meanwhile | 316, 318, 335 | 248, 243 |
+| the handoff of all seats | 76.6, 70.5, 94.1 | 67.5, 74.3 |
+| MB sent meanwhile | 253, 243, 322 | 238, 252 |
+| a node's most memory, MB | 409, 391, 377 | 340, 337 |
+
+| Two members killed at once, s | `5bdaa8b` | `08c48623` |
+| --- | --- | --- |
+| until the draw | 36.9, 38.1, 35.0 | 38.3, 34.3 |
+| the repair, idle | 33.0, 34.6, 31.7 | 33.7, 33.0 |
+| MB sent | 127, 128, 126 | 130, 130 |
+| the repair, beside jobs and uploads | 36.9, 37.0, 38.5 | **53.1, 53.9** |
+| MB sent | 153, 150, 152 | 166, 164 |
+| the worst job in it: median by city | 6.61, 6.45, 8.04 | 6.81, 6.77 |
+| median driver | 18.31, 18.57, 18.72 | 10.25, 10.35 |
+| windowed median | 28.18, 27.81, 29.49 | 8.45, 8.39 |
+| regression | 6.41, 6.08, 5.47 | 2.26, 2.30 |
+| receipts in it: median | 1.52, 1.32, 1.29 | 1.14, 1.17 |
+| p95; worst | 6.43, 6.09, 5.96; 6.50, 6.45, 6.42 | 1.57, 1.71; 2.30, 2.71 |
+
+- **A p95 of 20 jobs is the second slowest,** and all runs have the same seed, so the same arrivals. The pool is a thirtieth of the reference: a scan and a repair would take far longer there.
+- Members are dead or moving for most of this day, and jobs overlap. The first 35 s or so of a repair's jobs and receipts come before its draw, which is why the older's median by city looks unhurt.
+- **A busy repair takes 1.4 times as long as before,** as it did at 15,000 trips. At that ratio the runs at 200,000 trips needed about 240 s after a wait of 35 s for the draw, which is more than their limit left. That is calculated: none has been seen to end at that size.
+- An idle repair keeps the links 59 to 64% full in both programs, where the target is 70%.
+- The cores waited 103, 10 and 50 s for their host in the older's runs, and 3, 13 and 67 s in the newer's. Packets came 0.3 ms late, and 0.5 in the older's first day.
+- A job with a member killed halfway, or with t stallers, was not timed.
