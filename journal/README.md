@@ -227,6 +227,7 @@ One file for each decision: the problem, the options that were tried, their numb
 ## Measurements
 
 - [The reference, measured](reference-runs.md)
+- [Full size, a second time](full-size-second-run.md)
 - [Full size, on home links](full-size-on-home-links.md)
 - [The third run at full size](full-size.md)
 - [The first runs on separate machines](separate-machines.md)
