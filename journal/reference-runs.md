@@ -229,3 +229,27 @@ Six runs had to fit in an hour, so the pool is small: 40,000 trips, in 128 citie
 - An idle repair keeps the links 59 to 64% full in both programs, where the target is 70%.
 - The cores waited 103, 10 and 50 s for their host in the older's runs, and 3, 13 and 67 s in the newer's. Packets came 0.3 ms late, and 0.5 in the older's first day.
 - A job with a member killed halfway, or with t stallers, was not timed.
+
+## This release at 260,000 trips
+
+This is `5bdaa8b` against `c236dca5`, three times each, by turns, on the same kind of machine, with the folders in memory. Every answer was checked. The last mends of pauses, top-ups and memory came after it.
+
+    B="ledgerline-lab bench home --committee 22 --rows 260000 --charter=--partition-rows=1000000 --seed 1 --extra-delay 0 --runs 1 --program PROGRAM --keep FOLDER"
+    $B --derive --only median,driver-median --measure status
+    $B --measure receipt,jobs --pause 30 --only median,median,driver-median,windowed-median,regression
+
+| | `5bdaa8b`: wait, s | MB sent | `c236dca5`: wait, s | MB sent |
+| --- | --- | --- | --- | --- |
+| receipt | 1.05, 1.00, 0.97 | 0.2 to 0.3 | 1.01, 0.96, 1.07 | 0.2 |
+| median by city | 10.28, 9.51, 9.67 | 8.8 | 8.30, 8.32, 8.28 | 8.8 to 8.9 |
+| the same again | 9.65, 9.18, 8.97 | 8.7 to 8.8 | 5.47, **11.31**, 5.70 | 7.7, **21.3**, 7.8 |
+| median driver | 35.91, 34.65, 33.24 | 70 | 13.89, 14.63, 12.94 | 20, 27, 19 |
+| windowed median | 16.82, 17.09, 17.59 | 40, 47, 45 | **20.18**, 16.56, 16.42 | 51, 41, 39 |
+| regression | 3.72, 4.33, 3.46 | 10, 14, 7 | 1.99, 2.05, 2.05 | 2.2 to 2.6 |
+| a node's most memory, MB | 377, 386, 386 | | 308, 311, 300 | |
+
+- **One second median in three was slower than the first,** and sent 13 MB more than the other two, on a quiet host. Its phases were not kept. It may have made its own masks, or missed with the last answer.
+- **The windowed median is no faster,** and its worst run sent 11 MB more than the others. The cause was not found.
+- A pause ends after four idle seconds, or 30 s. After the two long jobs each member sent 55 to 92 MB in it, so the windowed median and the regression may have run beside the making of masks.
+- The cores waited 157, 8 and 49 s for their host in the older's runs, and 4, 9 and 12 s in the newer's. Packets came 0.3 to 0.4 ms late.
+- **This is still a fifth of the reference.** Loading and making what is stored took 12.9 minutes with the older and 11.3 with the newer, side by side on 16 cores each. At that rate the reference needs about an hour before its first run, which was all the time that one benchmark had.
