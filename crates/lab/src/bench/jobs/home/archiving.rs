@@ -23,12 +23,12 @@ const PATIENCE: Duration = Duration::from_hours(6);
 #[derive(Serialize)]
 pub struct Pace {
     objects: usize,
-    /// Those that were packed, encrypted, confirmed and counted into the summary.
+    /// Those that were packed, encrypted and confirmed.
     archived_rows: u64,
     archiving: Cost,
     /// The repair whose Release settled their keys. Nothing is archived meanwhile.
     repair: Cost,
-    /// Those of them that were then restored, compared and retired.
+    /// Those of them that were then counted into the summary, restored, compared and retired.
     retired_rows: u64,
     retiring: Cost,
 }
@@ -43,10 +43,9 @@ impl Run<'_> {
         self.set_delay(0);
         let period = Duration::from_secs(self.options.job_every);
         let (pace, waits) = self.traffic().beside_jobs(&mut pool, period, || {
-            let is_archived = |it: &Partition| {
-                let rows: u64 = it.archive().unretired().iter().map(|object| object.rows).sum();
-                rows > window && it.is_counted(it.archive().end())
-            };
+            // A small partition has no summary until the repair has settled a table, so that is timed with retiring.
+            let is_archived =
+                |it: &Partition| it.archive().unretired().iter().map(|object| object.rows).sum::<u64>() > window;
             self.resolve_to_archive(window)?;
             let (archived, archiving) = self.committee.meter()?.watch(|| log.until("archived", is_archived))?;
             let objects = archived.archive().unretired();
