@@ -31,7 +31,7 @@ If more is needed, the next step is to make several parts of a pack or a page at
 **A committee that is behind retires nothing.** Tables and packs go before the summary's pages, and no object is retired until the summary counts it. Four members on an overloaded machine, with a window of 2,000 rows, took as long over each object
 as the next took to arrive. In eight minutes they confirmed six objects and counted none.
 
-## One committee of 7, and why the benchmark never ends
+## One committee of 7, and why the benchmark never ended
 
     ledgerline-lab bench home --committee 7 --rows 10000 --measure archive --only median,regression --job-every 60 --extra-delay 0 --runs 1 --pause 5
 
@@ -41,7 +41,20 @@ Of an object's 50 s, its two packs took about 30, encrypting 18 and all else 2. 
 
 It then waited twelve minutes for a summary that nobody began, and we stopped it. We first blamed the jobs, since pages waited for those. **The fault is the benchmark's.** It waits for the summary before it starts the repair.
 But a partition of under 524,288 rows keeps none until a table is settled, and that takes the repair's Release. So at any smaller size it waits for six hours and fails, the command above for 22 members included.
-That was found by reading, and fits the nodes' logs. The mend should be to drop `is_counted` from `is_archived` in `bench/jobs/home/archiving.rs`, which has the summary timed with retiring. It has not been tried.
+That was found by reading, and fits the nodes' logs. The mend should be to drop `is_counted` from `is_archived` in `bench/jobs/home/archiving.rs`, which has the summary timed with retiring.
+
+With that mend it ended, in one run of a release build beside other work:
+
+    ledgerline-lab bench home --committee 4 --rows 6000 --cities 32 --measure archive --only median,regression --job-every 60 --extra-delay 0 --runs 1 --pause 5 --seed 1
+
+| Stage | Rows | Seconds | Of the link, % |
+| --- | --- | --- | --- |
+| packed, encrypted and confirmed | 4,928 | 179 | 7 |
+| the repair | | 10 | 23 |
+| counted into the first summary, restored, compared and retired | 3,712 | 143 | 15 |
+
+That is **13 rows a second, or 2.2 times the intake, where the aim is three among 22.** The last stage also archived two more objects before it began the summary, so it is overstated. Links were mostly idle, so objects this small wait for steps and not for bytes.
+Meanwhile a receipt took 0.93 s at the median and 1.46 at p99, a median 4.2 s and a regression 1.8. Every answer was checked.
 
 ## A long life
 
