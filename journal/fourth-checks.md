@@ -2,6 +2,24 @@
 
 Somebody who wrote none of the product ran these, and read the tests that others had changed. [Reliability](../docs/contributing/reliability.md) has the table of results, and [the third release's](third-checks.md) are apart.
 
+## After the last mend
+
+These ran on a release build of f774a1e0, with seed 1, once each. Up to eight networks shared 32 cores, at a load of 45 to 80, and took two to five cores each.
+Eleven were begun together, which took the load to 270. So `ordeal-decrees`, `ordeal-mixed` and `liars-crashes` were stopped in their third minute, and have no result. There was no time for the other parts.
+
+| Result | Parts, and their seconds |
+| --- | --- |
+| passed | `answers-archive` 300, `editions` 331, `ordeal` 430, `soak-archive` 440, `plug` 115, `cities` 90, `ordeal-archive` 582, `aimed-decrees` 208, `new-disks` 95, `ordeal-archive-decrees` 607, `clocks` 161, `old-disks` 110, `rot-council` 52, `strand` 126, `memory` 53, `full-disks` 118, `power` 192, `wide` 91, `power-epochs` 186, `queue` 208, `two-lies` 175 |
+| **failed** | `ordeal-disks` 454 |
+
+- **All four parts with the archive passed,** for the first time on one commit. They checked 313 answers, and the slowest demand of an ordeal took 53 s. Pages no longer wait for jobs, but the machine was also less crowded, so that mend's own gain is not shown.
+- **`ordeal-disks`.** Every sync failed on 11 nodes of 12, and four `load`s that were under way exited with 3 after the disks were mended: "the disk cannot be written". Nothing was lost, and its 162 answers were exact.
+  The simulator accepts that refusal, but P92 says that a failed sync costs only time. The judge was left as it is.
+- **The upgrade** from 5bdaa8b with packs passed again, with 2,192 receipts and 32 answers.
+- **`check-slow`** ran only in part, on 08c48623. `world --scenario history --seed 5` has two of nine median drivers read no archived row, and its test demands three. Every answer is exact. f774a1e0 gives the same counts, and the cause was not traced.
+  The test's later seeds and liars were not reached. Sixteen other tests passed. The one that mounts file systems passed on a build between those commits.
+- On c236dca5, before the last changes to crews and top-ups: `kings` 415, `liars-epochs` 736, `liars-1` 464 and `epochs-4` 300 all passed.
+
 ## Before the last mends
 
 The checker had seed 1. Two to six networks shared eight cores with compilers, at a load of 100 to 230 on a machine with 32, so a failed bound on time says little. A network of ten nodes took two to four cores.
@@ -84,7 +102,7 @@ These were read, and not attacked by running.
 
 It judges 47 of the 147 numbered promises by name. They include the five of the brief. Most others have ordinary tests, which the list names.
 
-- It holds a node to 4 GB (P53), where 1 GB is promised (P135). It reports the peak, which was 692 MB in the runs above.
+- It holds a node to 4 GB (P53), where 1 GB is promised (P135). It reports the peak, which was 882 MB in the runs above, in `ordeal-archive-decrees`.
 - No part has the brief's size, so P14 rests on [the runs at full size](full-size-on-home-links.md).
 - P7 is checked on real nodes only by a search of files and logs.
 
