@@ -10,7 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct Rules(pub u16);
 
-static CURRENT: AtomicU16 = AtomicU16::new(4);
+static CURRENT: AtomicU16 = AtomicU16::new(5);
 
 impl Rules {
     /// Those of the first release, which wrote the number nowhere.
@@ -193,5 +193,9 @@ features! {
         Revisions,
         /// Standard errors can be clustered by city.
         CityClusters,
+    }
+    5 => {
+        /// The state has the section of rules 5.
+        FifthSection,
     }
 }

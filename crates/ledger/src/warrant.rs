@@ -124,6 +124,8 @@ fn is_of_a_later_kind(entry: &[u8], rules: Rules) -> bool {
         1 => matches!(entry, [0, 26..=u8::MAX, ..] | [0, 16, 7..=u8::MAX, ..] | [0, 8, 4..=u8::MAX, ..]),
         2 => matches!(entry, [0, 33..=u8::MAX, ..] | [0, 16 | 27, 10..=u8::MAX, ..] | [0, 8, 4..=u8::MAX, ..]),
         3 => matches!(entry, [0, 34..=u8::MAX, ..] | [0, 16 | 27, 10..=u8::MAX, ..] | [0, 8, 5..=u8::MAX, ..]),
+        4 if matches!(entry, [0, 6, 5..=u8::MAX, ..]) => true,
+        4 => matches!(entry, [0, 39..=u8::MAX, ..] | [0, 16 | 27, 12..=u8::MAX, ..] | [0, 8, 5..=u8::MAX, ..]),
         _ => false,
     }
 }

@@ -18,7 +18,7 @@ use crate::retiring::await_destroyed;
 use crate::trips::Row;
 
 /// That of this release's folders.
-const FORMAT: u32 = 8;
+const FORMAT: u32 = 9;
 
 /// The last line of a command that succeeds.
 #[track_caller]

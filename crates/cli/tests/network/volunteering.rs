@@ -188,7 +188,7 @@ fn a_folder_of_an_older_format_is_refused_and_left_untouched() {
     network.local("down", "").ok();
     let (folder, other) = (network.dir().join("nodes/0"), network.dir().join("nodes/1"));
     fs::write(folder.join("format"), "4\n").unwrap();
-    let (before, refusal) = (contents(&folder), "it is in format 4, and this program reads format 8");
+    let (before, refusal) = (contents(&folder), "it is in format 4, and this program reads format 9");
     let [path, charter, vouch] =
         [folder.clone(), other.join("charter"), folder.join("vouch")].map(|it| it.to_str().unwrap().to_owned());
 

@@ -7,6 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::State;
 use super::extension::Extension;
+use super::fifth::Fifth;
 use super::fourth::Fourth;
 use super::third::Third;
 use crate::{Feature, Position, Rules};
@@ -49,6 +50,11 @@ impl BorshSerialize for State {
         } else {
             debug_assert!(self.fourth == Fourth::default(), "a snapshot would lose this");
         }
+        if self.has(Feature::FifthSection) {
+            self.write_fifth(writer)?;
+        } else {
+            debug_assert!(self.fifth == Fifth::default(), "a snapshot would lose this");
+        }
         Ok(())
     }
 }
@@ -79,6 +85,7 @@ impl BorshDeserialize for State {
             witnesses: read(reader)?,
             public: read(reader)?,
             fourth: Fourth::default(),
+            fifth: Fifth::default(),
         };
         if state.has(Feature::Extension) {
             Arc::make_mut(&mut state.jobs).extension = read(reader)?;
@@ -93,6 +100,9 @@ impl BorshDeserialize for State {
         }
         if state.has(Feature::FourthSection) {
             state.read_fourth(reader)?;
+        }
+        if state.has(Feature::FifthSection) {
+            state.read_fifth(reader)?;
         }
         Ok(state)
     }

@@ -1,7 +1,4 @@
 //! The state's section for all that came with rules 4. Under earlier rules it takes no bytes.
-//!
-//! A new field of the whole state goes in [`Fourth`]. One that begins and ends with a partition, a committee or a job goes in that,
-//! with `#[borsh(skip)]`, and is added to both functions here. [`State::begin_rules_4`] gives either its first value.
 
 use std::io::{self, Read, Write};
 use std::sync::Arc;

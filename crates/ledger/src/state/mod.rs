@@ -8,6 +8,7 @@ mod deriving;
 mod encoding;
 mod exclude;
 mod extension;
+mod fifth;
 mod filling;
 mod fourth;
 mod guessing;
@@ -36,6 +37,7 @@ use ledgerline_sharing::Digest;
 
 pub use self::apply::Accepted;
 use self::extension::Extension;
+use self::fifth::Fifth;
 pub use self::filling::Filling;
 use self::fourth::Fourth;
 use self::heirs::Search;
@@ -70,8 +72,9 @@ pub struct State {
     pub(crate) witnesses: Arc<Witnesses>,
     public: Arc<Volumes>,
     pub(crate) extension: Extension,
-    /// Every new field goes in here.
     pub(crate) fourth: Fourth,
+    /// Every new field goes in here.
+    pub(crate) fifth: Fifth,
 }
 
 impl State {

@@ -117,6 +117,9 @@ impl State {
         if begins(Feature::FourthSection) {
             self.begin_rules_4();
         }
+        if begins(Feature::FifthSection) {
+            self.begin_rules_5();
+        }
         let opened = Arc::make_mut(&mut self.jobs).restart(now);
         Ok(self.publish(Event::Upgraded { rules, opened }))
     }

@@ -222,7 +222,7 @@ fn rules_3_bring_every_state_that_the_second_release_misdated_to_the_sound_one()
 
 #[test]
 fn a_kind_of_entry_that_a_release_lacked_is_rubbish_under_its_rules() {
-    for (rules, entries, resolutions) in [(1, 26, 7), (2, 33, 10), (3, 34, 10)] {
+    for (rules, entries, resolutions) in [(1, 26, 7), (2, 33, 10), (3, 34, 10), (4, 39, 12)] {
         let network = old_log().network.under(Rules(rules));
         let later_entries = (entries..=u8::MAX).map(|kind| vec![0, kind]);
         for head in later_entries.chain((resolutions..=u8::MAX).map(|kind| vec![0, 16, kind])) {

@@ -1,0 +1,28 @@
+//! The state's section for all that came with rules 5. Under earlier rules it takes no bytes.
+//!
+//! A new field of the whole state goes in [`Fifth`]. One that begins and ends with a partition, a committee or a job goes in that,
+//! with `#[borsh(skip)]`, and is added to both functions here. [`State::begin_rules_5`] gives either its first value.
+
+use std::io::{self, Read, Write};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::State;
+
+/// Under earlier rules every field must keep its default.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Fifth {}
+
+impl State {
+    /// Works out, at the switch, what earlier rules did not keep, and mends what they kept wrongly.
+    pub(super) fn begin_rules_5(&mut self) {}
+
+    pub(super) fn write_fifth(&self, writer: &mut impl Write) -> io::Result<()> {
+        crate::sparse::write(&self.fifth, writer)
+    }
+
+    pub(super) fn read_fifth(&mut self, reader: &mut impl Read) -> io::Result<()> {
+        self.fifth = crate::sparse::read(reader)?;
+        Ok(())
+    }
+}
