@@ -197,5 +197,7 @@ features! {
     5 => {
         /// The state has the section of rules 5.
         FifthSection,
+        /// An approved job that is refused with nothing opened gives its uploads back.
+        ReturnedUploads,
     }
 }

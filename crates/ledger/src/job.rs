@@ -97,7 +97,7 @@ pub struct Jobs {
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct JobsExtension {
     #[borsh(serialize_with = "crate::sparse::write", deserialize_with = "crate::sparse::read")]
-    used_up: UsedUp,
+    pub used_up: UsedUp,
     #[borsh(serialize_with = "crate::sparse::write", deserialize_with = "crate::sparse::read")]
     weeks: Weeks,
     pub intake: crate::DailyIntake,
@@ -166,9 +166,15 @@ impl Jobs {
         self.extension.used_up.last
     }
 
+    /// What a position was the version of, as far as that is remembered. Its extent may be too small.
+    pub(crate) fn recall_version(&self, position: Position) -> Version {
+        let open = self.open.iter().find_map(|job| job.stage.version().filter(|it| it.position == position));
+        open.unwrap_or_else(|| self.versions.at_least(position))
+    }
+
     /// How many drivers a study of the whole pool could count, if they are known to be under the version gap.
     pub fn few_unused_drivers(&self, parameters: &Parameters) -> Option<u32> {
-        let UsedUp { last, contributors } = &self.extension.used_up;
+        let UsedUp { last, contributors, .. } = &self.extension.used_up;
         let since_edition = Some(&self.versions.contributors).filter(|_| self.versions.last_made().0 <= last.position);
         let known = contributors.as_ref().or(since_edition)?;
         let lacking = known.lacking(parameters).max(self.lacking_unreserved(Some(known), parameters));
@@ -359,7 +365,7 @@ impl Jobs {
                     job.admit(Version { since: Some(self.reserve.spent.position), ..present.version })
                 }
                 None if present.parameters.has_editions() && job.is_a_study() => {
-                    job.admit(self.extension.used_up.by_study(present.version))
+                    job.admit(self.extension.used_up.by_study(&present))
                 }
                 None => job.stage = Stage::Waiting,
             }
@@ -428,7 +434,7 @@ impl Jobs {
         if let Some(issue) = self.issue(present) {
             let mut version = self.versions.make(issue, present.version, present.time_ms);
             if issue == Issue::Own && present.rules.has(Feature::LoneVersions) {
-                version = self.extension.used_up.by_lone_job(version);
+                version = self.extension.used_up.by_lone_job(version, present.rules);
             } else if issue == Issue::Common {
                 self.extension.weeks.note_common(version, present.time_ms);
             }

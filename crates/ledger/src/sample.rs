@@ -103,12 +103,6 @@ impl Samples {
         let ranges = self.drivers.iter().skip(sample.first.into()).take(sample.count.into());
         ranges.flatten().map(|word| word.count_ones() as usize).sum()
     }
-
-    /// Those of some positions at which no sample holds a range.
-    pub fn free(&self, range: u8, saved: &Ranges) -> Ranges {
-        let held = self.held.iter().filter(|held| held.sample.ranges().contains(&range));
-        held.fold(saved.clone(), |free, held| free.without(&held.saved))
-    }
 }
 
 /// Which of its version's uploads a job reads, and by which of those no driver counts, as far as samples decide either.

@@ -7,7 +7,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_sharing::Digest;
 
 use crate::contributors::Contributors;
-use crate::{JobId, Parameters, Position, Version};
+use crate::present::Present;
+use crate::{Feature, JobId, Parameters, Position, Rules, Version};
 
 /// What approved jobs have used up. Rules 1 did not keep this.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -16,24 +17,39 @@ pub(crate) struct UsedUp {
     pub last: Version,
     /// If that was a study, some of those who have contributed since.
     pub contributors: Option<Contributors>,
+    /// The versions before it, the latest last, for as long as it may go back to them. Its bytes are in the section of rules 5.
+    #[borsh(skip)]
+    pub earlier: Vec<Version>,
 }
 
 impl UsedUp {
     pub fn until(last: Version) -> Self {
-        Self { last, contributors: None }
+        Self { last, ..Self::default() }
     }
 
     /// Makes a study's version of the `present` state of the data.
-    pub fn by_study(&mut self, present: Version) -> Version {
-        let last = Version { since: Some(self.last.position), ..present };
-        *self = Self { last, contributors: Some(Contributors::default()) };
-        last
+    pub fn by_study(&mut self, present: &Present) -> Version {
+        self.contributors = Some(Contributors::default());
+        self.advance(Version { since: Some(self.last.position), ..present.version }, present.rules)
     }
 
     /// Has a lone job's edition count its drivers from the last study, if that is later than the edition before.
-    pub fn by_lone_job(&mut self, edition: Version) -> Version {
-        *self = Self::until(Version { since: edition.since.max(Some(self.last.position)), ..edition });
-        self.last
+    pub fn by_lone_job(&mut self, edition: Version, rules: Rules) -> Version {
+        self.contributors = None;
+        self.advance(Version { since: edition.since.max(Some(self.last.position)), ..edition }, rules)
+    }
+
+    fn advance(&mut self, version: Version, rules: Rules) -> Version {
+        self.earlier.extend(rules.has(Feature::ReturnedUploads).then_some(self.last));
+        self.last = version;
+        version
+    }
+
+    /// Goes back to the last version whose job has not given its uploads back.
+    pub fn retreat(&mut self, is_returned: impl Fn(Position) -> bool) {
+        while let Some(before) = self.earlier.pop_if(|_| is_returned(self.last.position)) {
+            (self.last, self.contributors) = (before, None);
+        }
     }
 
     /// How many more drivers must contribute, lest a lone job have every cell withheld because of the last study.

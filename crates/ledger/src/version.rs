@@ -101,6 +101,11 @@ impl Versions {
         while let Some(since) = self.get(position).and_then(|common| common.since).filter(|&it| it < position) {
             position = since;
         }
+        self.at_least(position)
+    }
+
+    /// A version that cannot be named, with the extent of the last one before it that can.
+    pub fn at_least(&self, position: Position) -> Version {
         let before = self.runs.range(..position).next_back().map(|(_, version)| version.extent);
         Version { position, extent: before.unwrap_or_default(), since: None }
     }

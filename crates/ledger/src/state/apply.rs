@@ -425,6 +425,8 @@ impl State {
             self.keep_revisable(&outcome.job, outputs);
             Arc::make_mut(&mut self.jobs).keep(outcome.version);
             self.keep_since(outcome.version, self.jobs.since(&outcome.job));
+        } else {
+            self.return_uploads(&outcome.job);
         }
         Ok(self.close(network, now, outcome.job, Event::Answered(outcome.clone())))
     }
@@ -490,6 +492,7 @@ impl State {
         self.extension.hindered.remove(&job);
         self.extension.third.hindrances.remove(&job);
         Arc::make_mut(&mut self.jobs).finish(job, self.public.count(), now, present);
+        self.tidy_returns();
         self.publish(end)
     }
 

@@ -4,6 +4,7 @@
 //! with `#[borsh(skip)]`, and is added to both functions here. [`State::begin_rules_5`] gives either its first value.
 
 use std::io::{self, Read, Write};
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -11,18 +12,24 @@ use super::State;
 
 /// Under earlier rules every field must keep its default.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Fifth {}
+pub(crate) struct Fifth {
+    pub returns: super::returning::Returns,
+}
 
 impl State {
     /// Works out, at the switch, what earlier rules did not keep, and mends what they kept wrongly.
-    pub(super) fn begin_rules_5(&mut self) {}
+    pub(super) fn begin_rules_5(&mut self) {
+        self.recall_earlier_versions();
+    }
 
     pub(super) fn write_fifth(&self, writer: &mut impl Write) -> io::Result<()> {
-        crate::sparse::write(&self.fifth, writer)
+        crate::sparse::write(&self.fifth, writer)?;
+        self.jobs.extension.used_up.earlier.serialize(writer)
     }
 
     pub(super) fn read_fifth(&mut self, reader: &mut impl Read) -> io::Result<()> {
         self.fifth = crate::sparse::read(reader)?;
+        Arc::make_mut(&mut self.jobs).extension.used_up.earlier = BorshDeserialize::deserialize_reader(reader)?;
         Ok(())
     }
 }

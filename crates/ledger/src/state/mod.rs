@@ -20,6 +20,7 @@ mod records;
 mod registering;
 mod restoring;
 mod retiring;
+mod returning;
 mod revising;
 mod salvaging;
 mod sampling;

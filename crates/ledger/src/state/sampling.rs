@@ -28,7 +28,7 @@ impl State {
         };
         let all = &self.fourth.samples.held;
         let saved = all.iter().find(|it| it.version == version).map(|own| own.saved.clone()).unwrap_or_default();
-        let earlier = all.iter().filter(|it| it.version < version && it.sample.meets(sample) && it.saved.meets(&saved));
+        let earlier = self.held_at(version).filter(|it| it.sample.meets(sample) && it.saved.meets(&saved));
         Sampling {
             sample: Some(sample),
             earlier: earlier.cloned().collect(),
@@ -60,9 +60,18 @@ impl State {
     /// could still count there. The range has about a 128th of it.
     pub fn unspent(&self, days: Days) -> (Extent, [Extent; Sample::RESERVED as usize]) {
         let (all, intake) = (self.positions_on(days, self.next()), self.jobs.intake());
-        let own =
-            |range: usize| intake.within(&self.fourth.samples.free(range as u8, &all), self.jobs.reserve.spent.extent);
+        let own = |range: usize| {
+            let held = self.held_at(self.next()).filter(|held| held.sample.ranges().contains(&(range as u8)));
+            let free = held.fold(all.clone(), |free, held| free.without(&held.saved));
+            intake.within(&free, self.jobs.reserve.spent.extent)
+        };
         (intake.within(&all, Extent::default()), std::array::from_fn(own))
+    }
+
+    /// The samples that held their uploads just before a position.
+    fn held_at(&self, position: Position) -> impl Iterator<Item = &Held> {
+        let holds = move |held: &&Held| held.version < position && !self.fifth.returns.has(held.version, position);
+        self.fourth.samples.held.iter().filter(holds)
     }
 
     /// The ranges and the days that standing studies are yet to take.

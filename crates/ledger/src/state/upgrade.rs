@@ -120,6 +120,9 @@ impl State {
         if begins(Feature::FifthSection) {
             self.begin_rules_5();
         }
+        if rules.has(Feature::ReturnedUploads) {
+            self.note_opened_jobs();
+        }
         let opened = Arc::make_mut(&mut self.jobs).restart(now);
         Ok(self.publish(Event::Upgraded { rules, opened }))
     }

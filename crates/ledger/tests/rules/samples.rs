@@ -1,6 +1,7 @@
 //! Reserved drivers, samples of them, and standing studies.
 
 mod histories;
+mod returns;
 mod revisions;
 mod standing;
 
