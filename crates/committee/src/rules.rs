@@ -199,5 +199,13 @@ features! {
         FifthSection,
         /// An approved job that is refused with nothing opened gives its uploads back.
         ReturnedUploads,
+        /// Running figures go with their row group, and when the boundary moves back.
+        MortalFigures,
+        /// A summary that is made again does not wait for a lost one to be forgotten.
+        RemadeSummaries,
+        /// A pack that may be all that is left of its sources outlasts a new number of indexed rows.
+        LastPacks,
+        /// A boundary stays announced only while its objects can be retired.
+        VoidAnnouncements,
     }
 }

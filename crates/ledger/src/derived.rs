@@ -12,6 +12,7 @@ use ledgerline_committee::PublicKey;
 use ledgerline_query::{ColumnSet, Rate};
 use ledgerline_sharing::Digest;
 
+use crate::upheaval::Upheaval;
 use crate::{
     Attested, Custody, Feature, Load, Moment, Network, Parameters, Partition, PartitionId, Position, Ranges, Rejection,
     Resharing, Roster, RowGroups, Rules, Seats, Statement, Stride, Update,
@@ -64,7 +65,7 @@ impl Kind {
 pub struct Derived {
     /// What it holds.
     pub kind: Kind,
-    /// Which of that kind it is. For columns and packs, that is its row group.
+    /// Which of that kind it is. For columns, figures and packs, that is its row group.
     pub index: u32,
 }
 
@@ -104,7 +105,10 @@ impl Derived {
 
     /// The row group whose rows it has, if any.
     pub fn row_group(self) -> Option<u32> {
-        matches!(self.kind, Kind::Columns(_) | Kind::Pack).then_some(self.index)
+        match self.kind {
+            Kind::Columns(_) | Kind::Pack | Kind::Figures(_) => Some(self.index),
+            Kind::Summary | Kind::Table => None,
+        }
     }
 
     /// Its number among the partition's batches.
@@ -417,12 +421,9 @@ impl Partition {
     }
 
     /// Empties the row groups that have lost a batch.
-    pub(crate) fn dissolve_row_groups(&mut self) {
+    pub(crate) fn dissolve_row_groups(&mut self, rules: Rules) {
         self.row_groups.dissolve(&self.lost);
-        let groups = self.row_groups.clone();
-        let lost = self.lost.clone();
-        self.drop_summaries(|summary| summary.batches.meets(&lost));
-        self.retain_derived(|batch| batch.row_group().is_none_or(|group| !groups[group].is_empty()));
+        self.undergo(Upheaval::Loss(rules));
         self.set_retired(&self.retired.packs());
     }
 

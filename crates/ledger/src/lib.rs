@@ -69,6 +69,7 @@ mod study;
 mod summary;
 mod sums;
 mod turnout;
+mod upheaval;
 mod uploaders;
 mod verdict;
 mod verified;

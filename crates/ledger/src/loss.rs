@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::Committee;
 use ledgerline_sharing::Digest;
 
-use crate::{Partition, Position, Ranges, Rejection, Roster, Seats, State};
+use crate::{Partition, Position, Ranges, Rejection, Roster, Rules, Seats, State};
 
 /// What the member groups saw when they began to sign for a loss. Signatures take days and can be kept, so they count only
 /// against members who have lacked the batches, or been away, ever since.
@@ -60,14 +60,20 @@ impl Partition {
     /// Gives up some of the batches that are `lost`, so that nobody lacks them any more. Returns a position that none of them was saved before.
     ///
     /// With t liars among them, 2t holders may be unable to rescue a batch. So it is the groups who judge, below a quorum.
-    pub(crate) fn give_up(&mut self, at: Position, lost: &Ranges, batches: &Ranges) -> Result<Position, Rejection> {
+    pub(crate) fn give_up(
+        &mut self,
+        rules: Rules,
+        at: Position,
+        lost: &Ranges,
+        batches: &Ranges,
+    ) -> Result<Position, Rejection> {
         let is_tidy = batches.is_tidy_below(self.extent.batches) && !batches.is_empty();
         let first_saved = self.first_saved.filter(|_| is_tidy).ok_or(Rejection::Malformed)?;
         if !batches.without(lost).is_empty() {
             return Err(Rejection::NotLost);
         }
         self.lost.add(batches);
-        self.dissolve_row_groups();
+        self.dissolve_row_groups(rules);
         self.drop_draft();
         if self.lost.count() == self.extent.batches {
             self.begin_again();

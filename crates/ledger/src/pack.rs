@@ -13,9 +13,10 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::upheaval::Upheaval;
 use crate::{
     Attested, Derived, Handover, Kind, Moment, Network, Partition, PartitionId, Position, Ranges, Rejection, Roster,
-    Statement,
+    Rules, Statement,
 };
 
 /// So many packed rows are about as much to hand over as one that is not.
@@ -190,7 +191,7 @@ impl Partition {
         self.check_confirmation((network, roster), now, attested)?;
         let Confirmation { batch, packed_rows, .. } = attested.statement;
         if self.may_retire(batch.index, oldest_job_ms) {
-            self.retire(at, batch);
+            self.retire(network.rules, at, batch);
             (self.packing.retired_ms, self.packing.rows) = (now.time_ms, packed_rows);
         } else {
             self.packing.confirmed_ms.insert(batch.index, now.time_ms);
@@ -199,13 +200,13 @@ impl Partition {
     }
 
     /// In every committee, the pack's holders become those of its sources. That is a re-sharing to whoever has just said what it holds.
-    fn retire(&mut self, at: Position, pack: Derived) {
+    fn retire(&mut self, rules: Rules, at: Position, pack: Derived) {
         let sources = self.row_groups[pack.index].clone();
         for custody in self.custodies_mut() {
             custody.set_holders(&sources, custody.derived.holders_of(pack.number()));
             (custody.reshared, custody.derived.reshared) = (at, at);
         }
-        self.retain_derived(|batch| batch.row_group() != Some(pack.index));
+        self.undergo(Upheaval::Packing(rules, pack.index));
         let mut packs = self.retired.packs();
         packs.insert(pack.number()..pack.number() + 1);
         self.set_retired(&packs);

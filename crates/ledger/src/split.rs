@@ -10,7 +10,8 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Extent, Kind, Moment, Parameters, Partition, PartitionId, Roster};
+use crate::upheaval::Upheaval;
+use crate::{Extent, Moment, Parameters, Partition, PartitionId, Roster};
 
 /// Partitions never merge. So growth must have lasted this many epochs, and this many grace periods, or nodes that only
 /// came to replace others would count beside them.
@@ -97,8 +98,7 @@ impl Partition {
         let (batches, resharings) = (self.extent.batches, self.resharings.count());
         self.sitting.forebear = Some(Forebear { partition: self.id, tenure: self.tenure, batches, resharings });
         self.sitting.tenure = self.succession.next_tenure();
-        self.drop_summaries(|_| true);
-        self.retain_derived(|batch| batch.kind == Kind::Table);
+        self.undergo(Upheaval::Split);
         let ((low, high), lower) = (self.range.halves(), Extent { batches, ..std::mem::take(&mut self.lower) });
         let upper = Extent { batches, ..self.extent.each(lower, u64::saturating_sub) };
         (self.range, self.extent) = (low, lower);

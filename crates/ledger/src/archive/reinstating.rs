@@ -6,7 +6,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::Catalogued;
-use crate::{Boundary, Moment, Partition, Position, Ranges, Roster};
+use crate::upheaval::Upheaval;
+use crate::{Boundary, Moment, Partition, Position, Ranges, Roster, Rules};
 
 /// What the retirements of one committee have taken out of the state. It goes with that committee's shares.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -50,7 +51,7 @@ impl Partition {
     }
 
     /// Running jobs have cut their rows at the boundary, and cut them again only for a new tenure. So one begins.
-    pub(crate) fn reinstate(&mut self, at: Position, now: Moment) {
+    pub(crate) fn reinstate(&mut self, rules: Rules, at: Position, now: Moment) {
         let (Some(remains), Some(table)) = (self.retiring.remains.take(), self.retiring.table) else { return };
         let batches = Ranges::from(remains.boundary.batches()..self.boundary().batches()).without(&self.lost);
         (self.retiring.boundary, self.retiring.announced) = (remains.boundary, None);
@@ -72,6 +73,7 @@ impl Partition {
         self.packing.rows = rows;
         self.row_groups.dissolve(&self.lost);
         self.set_retired(&packs);
+        self.undergo(Upheaval::Reinstatement(rules));
         if self.incoming().is_none() {
             self.appoint(self.committee.clone(), now);
         }

@@ -10,9 +10,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_sharing::Digest;
 
 use super::{Archive, Catalogued, Flaw, Name, Table};
+use crate::upheaval::Upheaval;
 use crate::{
-    Attested, Boundary, Derived, Handover, Moment, Network, Partition, PartitionId, Position, Ranges, Rejection,
-    Roster, Statement,
+    Attested, Boundary, Handover, Moment, Network, Partition, PartitionId, Position, Ranges, Rejection, Roster, Rules,
+    Statement,
 };
 
 /// The signers' word on the objects up to a boundary. Each has fetched them from the slots and restored them, and found them equal
@@ -191,13 +192,19 @@ impl Partition {
         let object = self.spoilable(roster).filter(|object| is_current && object.name == name);
         let batches = Ranges::from(object.ok_or(Rejection::Outdated)?.scope.batches.clone());
         attested.verify(network, &self.committee, self.committee.quorum())?;
-        let doubted = batches.without(self.retired.batches());
-        let groups = self.row_groups.iter().filter(|(_, sources)| differs && sources.meets(&doubted));
-        let packs = Vec::from_iter(groups.map(|(group, _)| Derived::pack(group)));
-        self.retain_derived(|batch| !packs.contains(&batch));
+        if differs {
+            self.undergo(Upheaval::Spoilage(&batches.without(self.retired.batches())));
+        }
         self.archive.flaw = Some(if differs { Flaw::False } else { Flaw::Unreadable });
         self.drop_draft();
         Ok(())
+    }
+
+    /// Whether an announced boundary would send jobs to an object that is spoilt, or whose table has been forgotten.
+    pub(crate) fn has_void_announcement(&self) -> bool {
+        let has_object = |end| self.archive.unretired.iter().any(|object| object.scope.batches.end == end);
+        let announced = self.retiring.announced.as_ref();
+        announced.is_some_and(|(_, boundary)| self.archive.flaw.is_some() || !has_object(boundary.batches()))
     }
 
     /// The [position](Boundary::position) of the boundary that follows an object.
@@ -206,7 +213,13 @@ impl Partition {
     }
 
     /// Moves the boundary. The table is the settled one from here on, if it was not.
-    pub(crate) fn retire_until(&mut self, (at, now): (Position, Moment), boundary: Boundary, table: &Table) {
+    pub(crate) fn retire_until(
+        &mut self,
+        rules: Rules,
+        (at, now): (Position, Moment),
+        boundary: Boundary,
+        table: &Table,
+    ) {
         let end = boundary.batches();
         self.note_remains(end);
         if self.archive.flaw.take().is_some() {
@@ -220,8 +233,7 @@ impl Partition {
         self.packing.rows = self.packing.rows.saturating_mul(kept_packs.count()) / retired_packs.count().max(1);
         (self.retiring.boundary, self.retiring.tenure) = (boundary, self.tenure);
         self.row_groups.begin_at(end);
-        let groups = self.row_groups.clone();
-        self.retain_derived(|batch| batch.row_group().is_none_or(|group| !groups[group].is_empty()));
+        self.undergo(Upheaval::Retirement(rules));
         self.stand_on(at, now, table);
     }
 

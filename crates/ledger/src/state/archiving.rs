@@ -5,7 +5,7 @@ use std::sync::Arc;
 use super::State;
 use super::apply::Filing;
 use crate::archive::{Archiving, Draft};
-use crate::{Attested, Confirmation, Event, History, Moment, Network, Partition, Ranges, Rejection};
+use crate::{Attested, Confirmation, Event, Feature, History, Moment, Network, Partition, Ranges, Rejection};
 
 /// An object has so many row groups, unless the window is small.
 const ROW_GROUPS_AN_OBJECT: u64 = 8;
@@ -59,6 +59,9 @@ impl State {
             }
             while self.partitions[index].must_fall_back(&self.roster) {
                 Arc::make_mut(&mut self.partitions[index]).fall_back();
+            }
+            if self.has(Feature::VoidAnnouncements) && self.partitions[index].has_void_announcement() {
+                Arc::make_mut(&mut self.partitions[index]).retiring.announced = None;
             }
             if self.partitions[index].must_tend_summaries(&self.roster) {
                 Arc::make_mut(&mut self.partitions[index]).tend_summaries(&self.roster);

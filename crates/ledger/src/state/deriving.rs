@@ -2,6 +2,7 @@
 
 use super::State;
 use super::apply::Filing;
+use crate::upheaval::Upheaval;
 use crate::{
     Attested, Demand, Derivation, Derived, Disclaimer, Event, Feature, History, Kind, Moment, Network, Partition,
     Ranges, Rejection, Signed, SummaryDue,
@@ -78,8 +79,7 @@ impl State {
         let has_expired = |_: &Kind, made_ms: &mut u64| now.time_ms >= made_ms.saturating_add(Demand::LIFE_MS);
         for (kind, _) in self.extension.demands.extract_if(.., has_expired) {
             for partition in self.partitions.iter_mut().map(std::sync::Arc::make_mut) {
-                partition.drop_summaries(|_| kind == Kind::Summary);
-                partition.retain_derived(|batch| batch.kind != kind);
+                partition.undergo(Upheaval::Disuse(kind));
             }
         }
     }
@@ -88,6 +88,11 @@ impl State {
     pub(super) fn make_summaries_stand(&mut self) {
         self.extension.demands.remove(&Kind::Summary);
         self.partitions.iter_mut().for_each(|it| std::sync::Arc::make_mut(it).drop_confined_summary());
+    }
+
+    /// Follows the switch to rules 5.
+    pub(super) fn drop_stale_figures(&mut self) {
+        self.partitions.iter_mut().for_each(|it| std::sync::Arc::make_mut(it).undergo(Upheaval::Mending));
     }
 
     pub(super) fn derive(
@@ -103,7 +108,8 @@ impl State {
             let due = self.summary_due(network, partition).filter(|_| may_count.contains(&update.exclusions));
             let summary =
                 partition.with_page(due.ok_or(Rejection::Outdated)?, &self.roster, &attested.statement, update)?;
-            self.partition_mut(id)?.summarise(network, (at, now), attested, summary)?
+            let roster = self.roster.clone();
+            self.partition_mut(id)?.summarise((network, &roster), (at, now), attested, summary)?
         } else if self.derived_due_from(partition, tenure).contains(&batch) {
             self.partition_mut(id)?.derive(network, at, now, attested)?
         } else {

@@ -122,9 +122,9 @@ impl State {
 
     /// Gives up some of the batches that are `lost`.
     fn lose(&mut self, id: PartitionId, lost: &Ranges, batches: &Ranges) -> Result<(), Rejection> {
-        let (at, partition) = (self.next(), self.partition_mut(id)?);
+        let (rules, at, partition) = (self.rules(), self.next(), self.partition_mut(id)?);
         let were_archived = batches.meets(&partition.archived_batches());
-        let first_saved = partition.give_up(at, lost, batches)?;
+        let first_saved = partition.give_up(rules, at, lost, batches)?;
         let Partition { range, first_saved: first_kept, .. } = *partition;
         self.end_salvage(id, batches);
         // No record is left to tell whose they were.

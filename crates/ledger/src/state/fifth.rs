@@ -20,6 +20,7 @@ impl State {
     /// Works out, at the switch, what earlier rules did not keep, and mends what they kept wrongly.
     pub(super) fn begin_rules_5(&mut self) {
         self.recall_earlier_versions();
+        self.drop_stale_figures();
     }
 
     pub(super) fn write_fifth(&self, writer: &mut impl Write) -> io::Result<()> {

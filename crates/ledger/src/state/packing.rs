@@ -2,7 +2,8 @@
 
 use super::State;
 use crate::archive::Table;
-use crate::{Attested, Confirmation, Derived, Feature, Kind, Moment, Network, Partition, Rejection};
+use crate::upheaval::Upheaval;
+use crate::{Attested, Confirmation, Derived, Feature, Kind, Moment, Network, Partition, Ranges, Rejection};
 
 impl State {
     /// How many of the latest rows stay indexed, over all partitions. Older ones are packed. With `None`, none are.
@@ -41,7 +42,7 @@ impl State {
                 .chain(self.last_copies(partition))
                 .collect();
         } else if !self.wants_packs(partition) {
-            return Vec::new();
+            return if self.has(Feature::LastPacks) { self.last_copies(partition) } else { Vec::new() };
         }
         let (held, oldest_job_ms) =
             (partition.derived_held(partition.committee.quorum(), &self.roster), self.oldest_job_ms());
@@ -99,15 +100,16 @@ impl State {
         self.partition_mut(partition)?.confirm((network, &roster), (at, now), oldest_job_ms, attested)
     }
 
-    /// What is retired stays so. The other packs are dropped, and made again if they are still due.
+    /// What is retired stays so, and so does a last copy. The other packs are dropped, and made again if they are still due.
     pub(super) fn index_rows(&mut self, after: u64, rows: Option<u64>) -> Result<(), Rejection> {
         if after != self.indexed_rows_changes() {
             return Err(Rejection::Outdated);
         }
         self.extension.indexed_rows = Some((rows, after + 1));
-        let keeps_packs = self.archiving().is_some();
-        for partition in self.partitions.iter_mut().map(std::sync::Arc::make_mut) {
-            partition.retain_derived(|batch| keeps_packs || batch.kind != Kind::Pack);
+        let (keeps_packs, keeps_last) = (self.archiving().is_some(), self.has(Feature::LastPacks));
+        for partition in self.partitions.iter_mut().filter(|_| !keeps_packs).map(std::sync::Arc::make_mut) {
+            let scarce = if keeps_last { partition.in_doubt(&self.roster) } else { Ranges::default() };
+            partition.undergo(Upheaval::Reindexing(&scarce));
         }
         Ok(())
     }

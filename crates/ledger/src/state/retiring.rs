@@ -43,7 +43,7 @@ impl State {
         if is_first_word {
             partition.retiring.announced = Some((now.time_ms, boundary.clone()));
         } else {
-            partition.retire_until((at, now), boundary.clone(), &table);
+            partition.retire_until(network.rules, (at, now), boundary.clone(), &table);
             self.end_salvage(id, &(0..boundary.batches()).into());
             Arc::make_mut(&mut self.extension.third.uploaders).forget_some(bereft);
         }
@@ -57,13 +57,13 @@ impl State {
 
     /// Follows every entry of a network that archives.
     pub(super) fn tend_boundaries(&mut self, now: Moment) {
-        let at = self.next();
+        let (rules, at) = (self.rules(), self.next());
         for partition in &mut self.partitions {
             if let Some(table) = partition.next_to_stand_on(&self.roster).cloned() {
                 Arc::make_mut(partition).stand_on(at, now, &table);
             }
             if partition.must_reinstate(&self.roster) {
-                Arc::make_mut(partition).reinstate(at, now);
+                Arc::make_mut(partition).reinstate(rules, at, now);
             } else if partition.retiring.remains.is_some() && !partition.has_retired_shares() {
                 Arc::make_mut(partition).retiring.remains = None;
             }

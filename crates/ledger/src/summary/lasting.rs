@@ -18,7 +18,7 @@ impl Partition {
         self.archive().settled().map_or(0, Table::end).max(self.boundary().batches())
     }
 
-    /// Whether it has begun to archive, and no generation can last yet. One without drivers' totals is then made again, before all else.
+    /// Whether it has begun to archive, and no generation can last yet. One that could have drivers' totals, and has none, is then made again.
     pub fn is_before_first_object(&self) -> bool {
         self.archive().has_begun() && self.lasting_end() == 0
     }

@@ -19,7 +19,7 @@ impl Partition {
     /// Takes a page that is due, as the last of `summary`. Returns the signers.
     pub(crate) fn summarise(
         &mut self,
-        network: &Network,
+        (network, roster): (&Network, &Roster),
         (at, now): (Position, Moment),
         attested: &Attested<Derivation>,
         summary: Summary,
@@ -31,15 +31,18 @@ impl Partition {
         if summary.pages < network.summary_pages().len() || update.is_some_and(|it| it.goes_on) {
             self.summaries.draft = Some((update.and_then(|update| update.from), summary));
         } else {
-            self.adopt(summary);
+            self.adopt(network.rules, roster, summary);
         }
         self.drop_spent_pages();
         Ok(signers)
     }
 
-    /// A whole generation is the next working one, unless it is behind that for the archive's sake.
-    fn adopt(&mut self, summary: Summary) {
-        let is_ahead = |working: &Summary| summary.end() < working.end();
+    /// A whole generation is the next working one, unless it is behind that for the archive's sake. No update can go on from
+    /// one that no quorum holds, so that is ahead of none.
+    fn adopt(&mut self, rules: Rules, roster: &Roster, summary: Summary) {
+        let is_of_use =
+            |working| !rules.has(Feature::RemadeSummaries) || self.held_summaries(roster).any(|it| it == working);
+        let is_ahead = |working| summary.end() < Summary::end(working) && is_of_use(working);
         let is_only_lasting =
             summary.end() <= self.lasting_end() && self.summaries.working.as_ref().is_some_and(is_ahead);
         let Summaries { working, confined_to, draft, fourth, .. } = &mut self.summaries;

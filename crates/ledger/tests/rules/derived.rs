@@ -1,3 +1,4 @@
+mod figures;
 mod lasting;
 mod model;
 mod packs;

@@ -6,7 +6,7 @@ use std::path::Path;
 
 use ledgerline_archive::{DiskStore, Store as _};
 use ledgerline_disk::Dir;
-use ledgerline_ledger::{Derived, Partition, Ranges, State, Target};
+use ledgerline_ledger::{Derived, Kind, Partition, Ranges, State, Target};
 use ledgerline_sharing::Fp;
 use ledgerline_store::Store;
 
@@ -115,7 +115,11 @@ impl Run {
             return Err("miscounts its window");
         }
         let (is_retired, groups) = (|number| number < partition.boundary().batches(), partition.row_groups());
-        let is_spent = |batch: Derived| batch.row_group().is_some_and(|group| group < groups.first());
+        // Whatever is not known to outlast the rows must go with them.
+        let is_spent = |it: Derived| !matches!(it.kind, Kind::Summary | Kind::Table) && it.index < groups.first();
+        if partition.derived.held_by(|_| true).iter().filter_map(Derived::numbered).any(is_spent) {
+            return Err("lists a derived batch of retired rows");
+        }
         let left = self.sharings_on_disk(partition, |id| {
             is_retired(id.sequence) || Derived::numbered(id.sequence).is_some_and(is_spent)
         })?;

@@ -152,3 +152,18 @@ fn a_release_does_without_it_once_three_more_committees_have_failed_to_get_it() 
     });
     assert_eq!((released, log.first().confirmed_summary()), ([false, false, false, true], None));
 }
+
+#[test]
+fn a_lost_summary_is_made_again_from_its_first_generation_on_without_a_handoff() {
+    let (mut log, _) = retired();
+    log.count(5);
+    let mut pages = log.summary().unwrap().numbers();
+    pages.add(&log.confirmed().numbers());
+    (0..3).for_each(|seat| _ = log.apply(&log.disclaimer(FIRST, 1, seat, pages.clone())).unwrap());
+    for end in 1..=5 {
+        log.count(end);
+        assert_eq!(log.summary().map(|it| it.end()), Some(end));
+    }
+    assert_eq!(log.first().lasting_summary(log.state.roster()), Some(&log.confirmed()));
+    log.retire(4).unwrap();
+}

@@ -186,3 +186,14 @@ mod open_bugs {
         assert!(log.pack(0, 0..2, ALL).is_ok(), "the draw has ended it");
     }
 }
+
+#[test]
+fn a_pack_that_is_all_that_is_left_of_a_batch_takes_its_place_whatever_the_groups_say_meanwhile() {
+    for rows in [None, Some(16), Some(40)] {
+        let mut log = with_a_pack();
+        lose(&mut log, ALL, (1..2).into());
+        log.apply(&log.indexing(rows)).unwrap();
+        log.confirm(0).unwrap();
+        assert_eq!((log.first().retired.batches(), log.first().holders().count()), (&(0..2).into(), 4));
+    }
+}

@@ -183,6 +183,23 @@ fn overlapping_jobs_put_a_retirement_off_only_until_those_from_before_its_announ
     assert_eq!((begins(&log), log.first().archived_rows()), (vec![2], 16));
 }
 
+#[test]
+fn later_jobs_read_the_shares_again_if_an_announced_object_is_spoilt_or_its_table_is_lost() {
+    let begins = [true, false].map(|is_spoilt| {
+        let (mut log, table) = ripe();
+        ask(&mut log, None, false).unwrap();
+        log.retire(2).unwrap();
+        assert_eq!(log.first().boundary_for(log.now.time_ms).batches(), 2);
+        if is_spoilt {
+            log.spoil(0, ALL).unwrap();
+        } else {
+            (0..3).for_each(|seat| _ = log.apply(&log.disclaimer(FIRST, 1, seat, numbers(&table))).unwrap());
+        }
+        log.first().boundary_for(log.now.time_ms).batches()
+    });
+    assert_eq!(begins, [0, 0]);
+}
+
 /// Or an analyst could pin the boundary, and so fill the partition.
 #[test]
 fn a_job_that_does_not_run_holds_no_retirement_back() {
