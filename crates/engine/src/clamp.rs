@@ -33,6 +33,11 @@ const _: () = assert!(DerivedColumn::OF_DIGITS == 3 + 3 * DIGITS as usize, "stor
 impl Circuit {
     /// `None` unless it is a quotient by a secret that is not negative, and is wider than the span.
     pub fn clamp(&mut self, of: &Expr) -> Option<Clamped> {
+        self.clamp_from(of, 0)
+    }
+
+    /// The same, with a span that starts no lower than at `least`, which is 0 or 1.
+    pub fn clamp_from(&mut self, of: &Expr, least: i128) -> Option<Clamped> {
         if let Some(known) = self.clamped.get(of) {
             return Some(known.clone());
         }
@@ -40,7 +45,7 @@ impl Circuit {
         let [top, bottom] = sides.each_ref().map(|side| self.bounds(side));
         (0 <= bottom.low && bottom.low < bottom.high && result.high > SPAN && result.magnitude() >> 60 == 0)
             .then_some(())?;
-        let least = i128::from(top.low < 0);
+        let least = least.max((top.low < 0).into());
         let clamped = self.stored_clamp(of).unwrap_or_else(|| self.opened_clamp(of, sides, least));
         self.clamped.insert(of.clone(), clamped.clone());
         Some(clamped)
@@ -111,7 +116,7 @@ impl Circuit {
     /// The quotient, rounded down, if it is no further from zero than the span reaches. Any other is off by less than
     /// [`PRECISION`] of it, and two. `None` if the field has no room for that.
     fn estimate_in_span(&mut self, sides: &[Expr; 2], result: Bounds) -> Option<Number> {
-        let [above, below] = sides.each_ref().map(|side| self.multiple(side));
+        let [above, below] = self.in_lowest_terms(sides.each_ref());
         let divisor = self.normal(&below.of, below.bounds.high);
         let factor = above.factor as f64 / below.factor as f64;
         let direct = |circuit: &mut Self| {

@@ -76,9 +76,15 @@ impl Circuit {
         Multiple::new(&self.number(of).value, self.tight_bounds(of), of.factor().max(1).into())
     }
 
+    /// Both sides of a division, less any factor that they share. So scaling both never makes it too wide.
+    pub fn in_lowest_terms(&mut self, sides: [&Expr; 2]) -> [Multiple; 2] {
+        let (both, shared) = (sides.map(|side| self.multiple(side)), i128::from(sides[0].factor_with(sides[1])));
+        both.map(|side| Multiple { factor: side.factor / shared, ..side })
+    }
+
     /// `left / right`, rounded towards zero, where NULL counts as zero. It is NULL for a divisor of zero.
     pub fn quotient(&mut self, left: &Expr, right: &Expr) -> Number {
-        let [mut above, mut below] = [left, right].map(|side| self.multiple(side));
+        let [mut above, mut below] = self.in_lowest_terms([left, right]);
         let result = self.tight_bounds(&left.clone().with(Op::Divide, right.clone()));
         if below.bounds.low < 0 {
             let sign = Wire::present().plus(-Fp::new(2), &self.is_negative(&below.of, below.bounds));

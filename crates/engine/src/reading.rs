@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use ledgerline_query::budget::Memo;
-use ledgerline_query::{Bounds, Expr, Filter, Grouping, LIMB_BITS, Measure, Quantile, Table};
+use ledgerline_query::{Bounds, Expr, Filter, Grouping, LIMB_BITS, Measure, Quantile, Rate, Table};
 use ledgerline_sharing::Fp;
 
 use crate::binary::two_to;
 use crate::circuit::{Circuit, Subject};
+use crate::figures::least;
 use crate::ladder::Ladder;
 use crate::prepare::Preparation;
 use crate::wire::Wire;
@@ -62,6 +63,11 @@ pub(crate) fn fits(bounds: Bounds) -> bool {
     bounds.magnitude() < i128::from(if bounds.low < 0 { Fp::MODULUS / 2 } else { Fp::MODULUS })
 }
 
+/// What a table takes quantiles of.
+pub(crate) fn ranked(table: &Table) -> impl Iterator<Item = &Expr> + Clone {
+    table.measures.iter().filter_map(|it| if let Measure::Quantile(it) = it { Some(&it.of) } else { None })
+}
+
 impl Reading {
     /// `clamps` says whether the quotients that it ranks are [clamped](crate::clamp).
     pub fn new(trips: Subject, table: &Table, rows: u64, clamps: bool) -> Self {
@@ -104,11 +110,13 @@ impl Reading {
     }
 
     fn by(mut preparation: Preparation, table: &Table, rows: u64, clamps: bool) -> Self {
-        let it = &mut preparation;
+        let (format, it) = (preparation.circuit.subject.format.clone(), &mut preparation);
+        // A rate that may be stored has the span of its figures.
+        let least = |of| table.subquery.as_ref().and_then(|it| Rate::find(format.schema(), it, of)).map_or(0, least);
         // Conditions are cheaper on quotients that have been worked out anyway.
         for measure in &table.measures {
             match measure {
-                Measure::Quantile(Quantile { of, .. }) if clamps && it.circuit.clamp(of).is_some() => {}
+                Measure::Quantile(Quantile { of, .. }) if clamps && it.circuit.clamp_from(of, least(of)).is_some() => {}
                 Measure::Quantile(Quantile { of, .. }) | Measure::Sum(of @ Expr::Binary(..)) => {
                     _ = it.circuit.number(of)
                 }

@@ -29,6 +29,7 @@ pub(super) fn cut_around(
     let Difference { added, subtracted, common, .. } =
         seat.index().borrow().difference(current.state.exclusions(), counted, is_tested);
     (boundary > 0 || added.rows() + subtracted.rows() < version.rows()).then_some(())?;
+    tracing::info!(added = added.rows(), subtracted = subtracted.rows(), "reading the summary");
 
     let pages = lookup.pages().map(|page| summary.page(page).number()).collect();
     let mut cuts = vec![Cut::without_rows(pages).being(Term::LookedUp(lookup.clone()))];

@@ -84,6 +84,11 @@ impl Expr {
         }
     }
 
+    /// The greatest common divisor of its factor and another's, or 1 if either is zero.
+    pub fn factor_with(&self, other: &Self) -> u32 {
+        self.factor().max(1).gcd(other.factor().max(1))
+    }
+
     /// Whether it is above zero in each cell that has a row, and zero in any other.
     pub fn counts_rows(&self) -> bool {
         self.rate(u64::MAX).is_some_and(|rate| rate.low > 0) && !self.is_nullable()

@@ -27,6 +27,14 @@ impl Rate {
     /// How many columns a figure is stored in.
     pub const COLUMNS: usize = 43;
 
+    /// With a greater first cost, one driver's net pay might not fit the field.
+    pub const MOST_COST: u32 = 1 << 24;
+
+    /// Whether it can have figures, and totals if it is the net rate. Otherwise a job works it out from the trips.
+    pub fn can_be_stored(self, schema: &Schema) -> bool {
+        self != Self::Net || schema.costs().first().is_none_or(|&cost| cost <= Self::MOST_COST)
+    }
+
     /// What each trip adds to its dividend, and to its divisor.
     pub fn sums(self, schema: &Schema) -> [Expr; 2] {
         use Attribute::{BasePay, Bonus, Distance, Duration, Tip, Wait};
@@ -48,13 +56,15 @@ impl Rate {
         times(above, pay).with(Op::Divide, times(below, seconds))
     }
 
-    /// The rate that an expression on a subquery's rows is, however it is spelt, if that sums all trips by driver and city.
+    /// The stored rate that an expression on a subquery's rows is, however it is spelt, if that sums all trips by driver and city.
+    /// With a first cost of 0, the rate online is the net one.
     pub fn find(schema: &Schema, subquery: &Subquery, of: &Expr) -> Option<Self> {
         let Subquery { filter, by_city, grouping, sums } = subquery;
         (*filter == Filter::EVERYTHING && *by_city && grouping.keys().is_empty() && is_small(of)).then_some(())?;
         let Expr::Binary(Op::Divide, sides) = of else { return None };
         let asked = of_a_trip(&sides[0], sums)?.with(Op::Divide, of_a_trip(&sides[1], sums)?);
-        Self::ALL.into_iter().find(|rate| are_alike(&rate.of(rate.sums(schema)), &asked) == Some(true))
+        let mut stored = Self::ALL.into_iter().filter(|rate| rate.can_be_stored(schema));
+        stored.find(|rate| are_alike(&rate.of(rate.sums(schema)), &asked) == Some(true))
     }
 }
 

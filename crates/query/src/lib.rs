@@ -77,7 +77,7 @@ pub use revision::{Instalment, Revision};
 pub use schema::{MAX_CITIES, MAX_PLATFORMS, Schema, SchemaError};
 pub use study::{NamedAnswer, QuestionOutputs, StudyAnswer, StudyFile, StudyOutputs};
 pub use summary::{PageKind, SummaryPage};
-pub use table::{Measure, Quantile, Subquery, Table};
+pub use table::{Clauses, Measure, Quantile, Subquery, Table};
 pub use time::Timestamp;
 pub use trip::{Origin, Service, Traits, Trip, TripError};
 pub use unit::Unit;

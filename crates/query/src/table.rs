@@ -1,5 +1,6 @@
 //! The plan of a query: measures by cell, and how to show them.
 
+mod clauses;
 mod withheld;
 
 use std::cmp::Ordering;
@@ -8,6 +9,7 @@ use std::ops::Range;
 
 use dashu_ratio::RBig;
 
+pub use self::clauses::Clauses;
 use self::withheld::Reasons;
 use crate::budget::spend;
 use crate::expr::is_too_large;

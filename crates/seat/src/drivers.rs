@@ -26,7 +26,7 @@ impl Drivers {
         self.uploads.get(driver).map(|it| (it.first, &it.batches[..]))
     }
 
-    pub fn all(&self) -> impl Iterator<Item = &PublicKey> {
+    pub fn all(&self) -> impl ExactSizeIterator<Item = &PublicKey> {
         self.uploads.keys()
     }
 

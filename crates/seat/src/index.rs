@@ -107,6 +107,11 @@ impl Index {
         self.drivers.all().filter_map(move |driver| Some((positions(driver).find(|&it| it > Position(0))?, *driver)))
     }
 
+    /// How many drivers have an upload here.
+    pub(super) fn driver_count(&self) -> usize {
+        self.drivers.all().len()
+    }
+
     /// Their sequence numbers, unless it has none.
     pub fn sequences_of(&self, driver: &PublicKey) -> Option<Range<u64>> {
         self.drivers.get(driver).map(|(first, batches)| first..first + batches.len() as u64)

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use ledgerline_ledger::{Boundary, Exclusions, Partition, Position, Ranges, Span, State, Summary, SummaryDue};
-use ledgerline_query::Schema;
+use ledgerline_query::{Rate, Schema};
 
 use super::archived::Sought;
 use super::{Index, Saved, Seat};
@@ -33,7 +33,8 @@ pub struct NextPage {
 
 impl NextPage {
     fn new((partition, schema): (&Partition, &Schema), from: Option<&Summary>, to: Summary) -> Self {
-        let has_totals = from.map_or(partition.archive().has_begun(), |from| from.has_totals(schema));
+        let has_totals = from.map_or(partition.archive().has_begun(), |from| from.has_totals(schema))
+            && Rate::Net.can_be_stored(schema);
         Self {
             from: from.cloned(),
             to,
@@ -169,12 +170,20 @@ impl Seat {
         let schema = self.format.schema();
         let planner = Planner { index, partition, exclusions: state.exclusions(), group_rows, generation, schema };
         // Drivers' totals must count every row, and there are too many for one update.
-        let from = from.filter(|from| from.has_totals(schema) || !partition.is_before_first_object());
+        let may_gain_totals = partition.is_before_first_object() && self.has_room_for_totals(index);
+        let from = from.filter(|from| from.has_totals(schema) || !may_gain_totals);
         let lasting = partition.lasting_summary(state.roster());
         let mut updates = [planner.update(from), from.and_then(|working| planner.lasting_update(working, lasting))];
         if lasting.map(|it| it.generation) < from.map(|it| it.generation) {
             updates.reverse();
         }
         updates.into_iter().flatten().next()
+    }
+
+    /// Whether a generation could have the totals of all the drivers in the window. They only get more.
+    fn has_room_for_totals(&self, index: &Index) -> bool {
+        let (schema, drivers_a_page) = (self.format.schema(), self.node.network().parameters().drivers_a_page());
+        let pages = schema.first_totals_page() + index.driver_count().div_ceil(drivers_a_page);
+        Rate::Net.can_be_stored(schema) && pages <= Summary::MOST_PAGES
     }
 }

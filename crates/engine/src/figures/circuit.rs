@@ -32,7 +32,7 @@ impl FigureCircuit {
     /// The most elements that one attempt may hold.
     pub const BUDGET: usize = BUDGET_WITH_MASKS;
 
-    /// It must be of the format in which the trips are stored.
+    /// It must be of the format in which the trips are stored, and of a rate that [can be](Rate::can_be_stored).
     pub fn new(format: &Arc<Format>, rate: Rate) -> Self {
         let [pay, seconds] = rate.sums(format.schema());
         let mut trips = Circuit::new(Subject { format: format.clone(), cells: None });
@@ -44,6 +44,7 @@ impl FigureCircuit {
             let mut division = Preparation::new(Subject { format: format.clone(), cells }, None);
             division.circuit.is_short = is_short;
             division.columns = division.circuit.figure(&quotient, rate);
+            assert!(!division.circuit.is_too_wide, "a rate that can be stored fits the field");
             division
         });
         let held = divisions.each_ref().map(|division| division.load(false).held + 2 * Rate::COLUMNS);
@@ -104,7 +105,7 @@ impl FigureCircuit {
 impl Circuit {
     /// The columns of a figure, but for its trips.
     fn figure(&mut self, quotient: &Expr, rate: Rate) -> Vec<Wire> {
-        let clamped = self.clamp(quotient).filter(|it| it.least == least(rate)).expect("a rate is a wide quotient");
+        let clamped = self.clamp_from(quotient, least(rate)).expect("a rate is a wide quotient");
         let lead = self.ladder(quotient).lead;
         let [known, under, _, one_hots @ ..] = &self.columns_of(clamped)[..] else { unreachable!("it has those") };
         let others = [under].into_iter().chain(one_hots).chain(&lead[least(rate) as usize..][..BUCKETS.len()]);

@@ -15,7 +15,7 @@ mod running;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
-use ledgerline_query::{Expr, Filter, Grouping, MAX_DRIVER_ROWS, Measure, PRESENT, Rate, Scale, Table};
+use ledgerline_query::{Clauses, Expr, Filter, Grouping, MAX_DRIVER_ROWS, Measure, PRESENT, Rate, Scale, Table};
 
 pub use self::changes::{ChangeCircuit, Changes, Totals};
 pub use self::circuit::FigureCircuit;
@@ -27,7 +27,7 @@ use crate::circuit::{Circuit, Subject};
 use crate::clamp::DIGITS;
 use crate::digits::{Clamped, Distance};
 use crate::ladder::INSIDE;
-use crate::reading::Reading;
+use crate::reading::{Reading, ranked};
 use crate::round::Home;
 use crate::table::Query;
 use crate::wire::{Source, Wire};
@@ -133,14 +133,11 @@ impl Job {
     /// The same job on the figures of some rate, if it ranks that and needs nothing else of the drivers' sums.
     pub(crate) fn find_figures(&self) -> Option<OnFigures> {
         let query @ Query { table, reading, terms, .. } = &**self.query.as_ref()?;
-        let ranked =
-            table.measures.iter().filter_map(|it| if let Measure::Quantile(it) = it { Some(&it.of) } else { None });
-        let (of, schema) = (ranked.clone().next()?, self.format.schema());
-        let rate = Rate::find(schema, table.subquery.as_ref()?, of)?;
+        let (ranked, schema, subquery) = (ranked(table), self.format.schema(), table.subquery.as_ref()?);
+        let rate = Rate::find(schema, subquery, ranked.clone().next()?)?;
         let is_stored = |of: &&Expr| {
             let clamped = reading.preparation.circuit.clamped.get(of);
-            clamped.is_some_and(|it| it.least == least(rate))
-                && table.subquery.as_ref().and_then(|it| Rate::find(schema, it, of)) == Some(rate)
+            clamped.is_some_and(|it| it.least == least(rate)) && Rate::find(schema, subquery, of) == Some(rate)
         };
         let subject =
             Subject { format: self.format.clone(), cells: Some((Grouping::default().into(), MAX_DRIVER_ROWS)) };
@@ -164,25 +161,37 @@ impl Query {
     }
 }
 
-/// Where the span of a rate's digits starts.
-fn least(rate: Rate) -> i128 {
+/// Where the span of a rate's digits starts. It does not depend on the cost, so nor does the meaning of what is stored.
+pub(crate) fn least(rate: Rate) -> i128 {
     (rate == Rate::Net).into()
 }
 
 /// Whether a driver counts towards a cell's ten by any new trip there. A logbook's trips can then be tested by themselves, where
 /// else they would count only if the driver's last figure let them.
 fn tests_read_no_rate(table: &Table, mut circuit: Circuit) -> bool {
-    let [under, of_grid] = table.audit.as_ref().map(|audit| audit.grid.groupings()).unwrap_or_default();
-    let levels = [&table.grouping, &of_grid].into_iter().flat_map(Grouping::keys).flat_map(|key| &key.levels);
-    let tested = table.measures.iter().filter_map(|it| if let Measure::Enough(rows) = it { Some(rows) } else { None });
-    let filters = [&table.filter, &table.guard].into_iter().chain(tested).chain(levels.map(|level| &level.rows));
+    // Whether a city is small is the same for a figure as for its logbook's trips.
+    let Clauses { filter, grouping, guard, audit, measures, subquery: _, small_cities: _ } = table.clauses();
+    let [under, of_grid] = audit.map(|audit| audit.grid.groupings()).unwrap_or_default();
+    let levels = [grouping, &of_grid].into_iter().flat_map(Grouping::keys).flat_map(|key| &key.levels);
+    let tested = measures.iter().filter_map(|it| if let Measure::Enough(rows) = it { Some(rows) } else { None });
+    let filters = [filter, guard].into_iter().chain(tested).chain(levels.map(|level| &level.rows));
     let is_a_city = |filter: &&Filter| matches!(filter, Filter::Within(Scale::City, _));
     let wires = Vec::from_iter(filters.filter(|it| !is_a_city(it)).map(|filter| circuit.filter(filter)));
     under.cells() == 1
-        && table.audit.iter().all(|audit| audit.amounts.is_empty() && audit.totals.is_empty())
-        && !table.measures.iter().any(|measure| matches!(measure, Measure::Drivers(_)))
+        && audit.iter().all(|audit| audit.amounts.is_empty() && audit.totals.is_empty())
+        && measures.iter().all(is_linear_in_figures)
         && !circuit.is_too_wide
         && circuit.columns(wires.iter()).into_iter().all(|column| column == PRESENT)
+}
+
+/// Whether a measure over the figures after, less the same over those before, is that over each driver's last.
+fn is_linear_in_figures(measure: &Measure) -> bool {
+    match measure {
+        Measure::Sum(_) | Measure::Products(_) | Measure::Quantile(_) | Measure::Enough(_) => true,
+        // The home works these out from the others.
+        Measure::Derived(_) | Measure::Tails(_) | Measure::Audit(_) => true,
+        Measure::Drivers(_) => false,
+    }
 }
 
 impl Circuit {

@@ -4,12 +4,13 @@
 
 use std::sync::Arc;
 
+use ledgerline_query::{Expr, Table};
 use ledgerline_sharing::Shares;
 
 use super::{FigureCircuit, Running};
-use crate::reading::Reading;
+use crate::reading::{Reading, ranked};
 use crate::table::Query;
-use crate::wire::{Source, Wire};
+use crate::wire::Wire;
 use crate::{Chunk, ChunkLimit, Job, Round};
 
 /// How one round works them out.
@@ -31,9 +32,9 @@ pub(crate) struct Carried {
 impl Recent {
     pub(super) fn new(round: Round) -> Self {
         let sums = round.pass.preparation.rollup.iter().flat_map(|rollup| &rollup.sums);
-        // The others are read by nothing, or count new trips, for which each logbook answers by itself.
-        let is_linear = |sum: &Wire| sum.terms().all(|(source, _)| matches!(source, Source::Stored(_)));
-        let sums = sums.map(|sum| if is_linear(sum) { sum.clone() } else { Wire::ZERO }).collect();
+        // Those after the subquery's own count new trips, for which each logbook answers by itself.
+        let own = round.job.query.iter().flat_map(|query| &query.table.subquery).flat_map(|it| &it.sums).count();
+        let sums = sums.enumerate().map(|(at, sum)| if at < own { sum.clone() } else { Wire::ZERO }).collect();
         let running = Running { sums, places: round.job.format.headers().stored_width() };
         Self { limit: round.limit(), round: round.into(), running }
     }
@@ -46,9 +47,13 @@ impl Recent {
 
 impl Job {
     /// The same job with no circuit for short drivers, since a chunk's runs then do not tell how long their drivers are.
+    /// It sums only the trips, and what the rate is made of. Figures would not serve if it read more.
     pub(super) fn on_recent_logbooks(&self) -> Option<Self> {
         let query @ Query { table, terms, .. } = &**self.query.as_ref()?;
-        let reading = Reading::for_any_driver(self.trips(), table, terms.rows, true);
+        let (read, mut narrowed) = (Vec::from_iter(ranked(table).flat_map(Expr::totals)), Table::clone(table));
+        let unread = narrowed.subquery.as_mut()?.sums.iter_mut().enumerate().skip(1).filter(|it| !read.contains(&it.0));
+        unread.for_each(|(_, sum)| *sum = Expr::integer(0));
+        let reading = Reading::for_any_driver(self.trips(), &narrowed, terms.rows, true);
         Some(self.with_query(query.read_by(reading)))
     }
 }

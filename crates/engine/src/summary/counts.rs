@@ -6,7 +6,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use ledgerline_query::{Attribute, Expr, Filter, Key, Measure, PageKind, Scale, Schema, SummaryPage, Table};
+use ledgerline_query::{
+    Attribute, Clauses, Expr, Filter, Grouping, Key, Measure, PageKind, Quantile, Scale, Schema, SummaryPage,
+};
 use ledgerline_sharing::{Field, Fp};
 
 use super::{Read, Reads};
@@ -16,14 +18,28 @@ use crate::wire::{Source, Wire};
 
 /// Those of a round's quantiles and of its counts of trips, by page. `None` if it has another quantile, or one in a higher tier.
 pub(super) fn reads(round: &TableRound, schema: &Schema, pages: &[SummaryPage]) -> Option<Reads> {
-    let (table, [leading, by_cent, ..]) = (&round.query.table, pages) else { return None };
-    let cells = cities_of_cells(table, schema)?;
+    // Only the tests read the guard, the small cities and the audit. Any other sum of theirs has no read, so the round scans.
+    let clauses = round.query.table.clauses();
+    let Clauses { subquery: None, filter, grouping, measures, guard: _, small_cities: _, audit: _ } = clauses else {
+        return None;
+    };
+    let [leading, by_cent, ..] = pages else { return None };
+    let cells = cities_of_keys(grouping, schema)?.into_iter().map(|cities| among(&cities, filter, schema));
+    let cells: Vec<_> = cells.collect::<Option<_>>()?;
+    let ranked = |cell: usize, measure: usize| match &measures[measure] {
+        Measure::Quantile(Quantile {
+            of: Expr::Column(Attribute::HourlyPay, _),
+            among: rows,
+            numerator: _,
+            denominator: _,
+        }) => among(&cells[cell], rows, schema),
+        _ => None,
+    };
     let (mut reads, mut by_radix) = (Reads::new(), BTreeMap::new());
     let leading_digits = round.searches.iter().map(|search| (search, round.first.is_some()));
     let in_windows = round.windows.iter().flat_map(|window| &window.blocks).map(|search| (search, false));
     for (Search { cell, measure, counts, floors, block, .. }, is_leading) in leading_digits.chain(in_windows) {
-        let Measure::Quantile(quantile) = &table.measures[*measure] else { return None };
-        matches!(quantile.of, Expr::Column(Attribute::HourlyPay, _)).then_some(())?;
+        let cities = ranked(*cell, *measure)?;
         let (page, first, unit) = match is_leading {
             true => (0, 0, 1),
             false => {
@@ -37,14 +53,13 @@ pub(super) fn reads(round: &TableRound, schema: &Schema, pages: &[SummaryPage]) 
             .or_insert_with(|| Arc::new(weights(round.query.counting(), floors.len(), *block)));
         // A round that finds two narrow digits lays its counts out otherwise.
         (*block == block_of(floors.len())).then_some(())?;
-        let (cities, columns) = (among(&cells[*cell], &quantile.among, schema)?, first..first + unit * floors.len());
+        let columns = first..first + unit * floors.len();
         let read = Read { rows: cities, columns, unit, weights: weights.clone(), places: counts.clone() };
         reads.entry(page).or_default().push(read);
     }
 
     for Search { cell, measure, counts, floors, .. } in round.windows.iter().map(|window| &window.parts) {
-        let Measure::Quantile(quantile) = &table.measures[*measure] else { return None };
-        let cities = among(&cells[*cell], &quantile.among, schema)?;
+        let cities = ranked(*cell, *measure)?;
         for (above, &floor) in floors[1..].iter().enumerate() {
             let (element, weight) = round.query.counting().place(above);
             let (digit, cent) = (floor as usize / by_cent.width, floor as usize % by_cent.width);
@@ -97,16 +112,11 @@ pub(super) fn weights(counting: Counting, radix: usize, block: usize) -> Vec<Vec
     counted.map(|wire| wire.terms().filter_map(term).collect()).collect()
 }
 
-/// Each cell's cities, if a table tells trips apart by nothing else.
-pub(super) fn cities_of_cells(table: &Table, schema: &Schema) -> Option<Vec<Vec<usize>>> {
-    cities_of_keys(table, schema)?.iter().map(|cities| among(cities, &table.filter, schema)).collect()
-}
-
-/// The same, whatever its filter.
-pub(super) fn cities_of_keys(table: &Table, schema: &Schema) -> Option<Vec<Vec<usize>>> {
+/// Each cell's cities, if a grouping tells trips apart by nothing else.
+pub(super) fn cities_of_keys(grouping: &Grouping, schema: &Schema) -> Option<Vec<Vec<usize>>> {
     // A key that has one value tells nothing apart. The only city is such a one.
     let is_constant = |key: &Key| matches!(&key.levels[..], [only] if only.rows == Filter::EVERYTHING);
-    let keys = Vec::from_iter(table.grouping.keys().iter().filter(|key| !is_constant(key)));
+    let keys = Vec::from_iter(grouping.keys().iter().filter(|key| !is_constant(key)));
     match &keys[..] {
         [] => Some(vec![Vec::from_iter(0..schema.places())]),
         [key] => key.cities(),

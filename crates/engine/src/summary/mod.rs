@@ -19,6 +19,7 @@ use ledgerline_sharing::{Fp, Shares};
 
 pub use self::circuit::{SummaryCircuit, SummaryRows};
 pub use self::drivers::STANDING_SEED;
+use crate::pass::Pass;
 use crate::round::Home;
 use crate::tally::Tally;
 use crate::wire::{Source, Wire};
@@ -54,6 +55,8 @@ impl Lookup {
     /// `None` unless the summary and the tests give every one of the round's sums.
     pub(crate) fn new(round: &Round) -> Option<Self> {
         let pages = Some(round.job.format.schema().summary_pages()).filter(|_| !round.job.plan().sums_by_driver())?;
+        let Pass { preparation, distinct: None, tallies: _, derived: _ } = &round.pass else { return None };
+        preparation.rollup.is_none().then_some(())?;
         let reads = match &round.home {
             Home::Table(table) if !table.searches.is_empty() => {
                 counts::reads(table, round.job.format.schema(), &pages)?
@@ -78,7 +81,7 @@ impl Lookup {
         let mut is_given = vec![false; round.sums()];
         reads.values().flatten().flat_map(|read| &read.places).chain(&tested).for_each(|&it| is_given[it] = true);
         (!reads.is_empty() && !is_given.contains(&false)).then_some(())?;
-        let of_tests = drivers::reads(round, &pages, &tested);
+        let of_tests = drivers::reads(on_trips, &pages, &tested);
         let has_tests = of_tests.is_some();
         reads.extend(of_tests);
         let is_needed = !tested.is_empty() && (!has_tests || round.job.plan().sums_by_driver());

@@ -3,15 +3,14 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use ledgerline_query::{Filter, Measure, Rate, Scale, Schema, SummaryPage};
-use ledgerline_sharing::{Field, Fp};
+use ledgerline_query::{Clauses, Filter, Measure, Quantile, Rate, Scale, Schema, SummaryPage};
+use ledgerline_sharing::Fp;
 
 use super::counts::{add_counts, among, cities_of_keys, weights};
-use super::drivers::Part;
 use super::{Read, Reads};
 use crate::circuit::Circuit;
-use crate::enough::{Drivers, Tests};
 use crate::probing::Search;
+use crate::reading::ranked;
 use crate::table::TableRound;
 
 /// Those of a round that figures serve, by page. `None` if a quantile lies where drivers are not counted by the cent.
@@ -19,8 +18,11 @@ pub(super) fn reads(round: &TableRound, schema: &Schema) -> Option<Reads> {
     let (table, leading, width) = (&round.query.table, schema.summary_pages().len(), schema.rate_pages()[1].width);
     let ((mut choosing, cells), mut reads, mut known) = (Choosing::new(round, schema)?, Reads::new(), BTreeMap::new());
     for Search { cell, measure, counts, floors, block, .. } in &round.searches {
-        let Measure::Quantile(quantile) = &table.measures[*measure] else { return None };
-        let rows = choosing.among(&cells[*cell], &quantile.among)?;
+        let Measure::Quantile(Quantile { among, of: _, numerator: _, denominator: _ }) = &table.measures[*measure]
+        else {
+            return None;
+        };
+        let rows = choosing.among(&cells[*cell], among)?;
         // Some of the digit's values, which begin at some column of a page, and have so many columns each.
         let mut read = |page, (first, unit): (usize, usize), values: std::ops::Range<usize>| {
             let own = known.entry((floors.len(), *block, values.start, values.end)).or_insert_with(|| {
@@ -47,20 +49,6 @@ pub(super) fn reads(round: &TableRound, schema: &Schema) -> Option<Reads> {
     add_counts(round, &cells, (leading, SummaryPage::LEADING_RATES), &mut reads).map(|()| reads)
 }
 
-/// What each city's drivers add to its tests. A driver has a rate in a city just if it has a trip there.
-pub(super) fn drivers(round: &TableRound, schema: &Schema) -> Option<Vec<Part>> {
-    let table = &round.query.table;
-    let (Tests { drivers: Drivers::OfCells(of_cells, of_tests), .. }, _) = round.first.as_ref()? else { return None };
-    let (mut choosing, cells) = Choosing::new(round, schema).filter(|_| table.small_cities == Default::default())?;
-    let mut tests = vec![(&table.guard, of_cells)];
-    for (test, sums) in of_tests {
-        let Measure::Enough(rows) = &table.measures[*test] else { return None };
-        tests.push((rows, sums));
-    }
-    let by_cell = tests.into_iter().flat_map(|(rows, sums)| cells.iter().zip(sums).map(move |it| (rows, it)));
-    by_cell.map(|(rows, (cities, sums))| Some((choosing.among(cities, rows)?, Fp::ONE, sums.start))).collect()
-}
-
 /// Tells which cities' drivers a table's filters choose, if they ask nothing else of a figure than that there is one.
 struct Choosing<'a> {
     circuit: Circuit,
@@ -70,12 +58,12 @@ struct Choosing<'a> {
 impl<'a> Choosing<'a> {
     /// With each cell's cities.
     fn new(round: &TableRound, schema: &'a Schema) -> Option<(Self, Vec<Vec<usize>>)> {
-        let (table, subject) = (&round.query.table, round.query.reading.preparation.circuit.subject.clone());
-        let ranked =
-            table.measures.iter().filter_map(|it| if let Measure::Quantile(it) = it { Some(&it.of) } else { None });
-        let mut own = Self { circuit: Circuit::on_figures(subject, Rate::Net, ranked), schema };
-        let cells =
-            cities_of_keys(table, schema)?.iter().map(|it| own.among(it, &table.filter)).collect::<Option<_>>()?;
+        // Figures serve the round, which vouches for the subquery and for what is ranked. Only the tests read the last three.
+        let Clauses { filter, grouping, measures: _, subquery: _, guard: _, small_cities: _, audit: _ } =
+            round.query.table.clauses();
+        let subject = round.query.reading.preparation.circuit.subject.clone();
+        let mut own = Self { circuit: Circuit::on_figures(subject, Rate::Net, ranked(&round.query.table)), schema };
+        let cells = cities_of_keys(grouping, schema)?.iter().map(|it| own.among(it, filter)).collect::<Option<_>>()?;
         Some((own, cells))
     }
 

@@ -25,6 +25,7 @@ mod revisions;
 mod robust;
 mod rounding;
 mod secrecy;
+mod shortcuts;
 mod small_cities;
 mod sparse;
 mod statistics;

@@ -116,6 +116,10 @@ impl Summarising {
             update: Digest::of("update of a summary", &(&from, Summary { pages: 0, ..to.clone() }, packed, boundary)),
             parts: Vec::new(),
         };
+        if own.trips.is_none() && own.changes.is_none() {
+            // Rules 4 began totals for any cost. A page of zeros ends such a draft, and no job reads that.
+            return own;
+        }
         let rows = own.cut(seat, next, archived.as_ref().map(|it| (it, for_all)));
         let earlier = Ranges::from_iter((to.pages < from.pages).then(|| from.page(to.pages).number()));
         match roll.filter(|_| own.trips.is_none()) {
