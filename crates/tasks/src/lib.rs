@@ -183,10 +183,15 @@ pub type Aftermath = Option<Vec<(Place, Place)>>;
 impl<O> Running<O> {
     /// The next report.
     pub async fn next(&mut self) -> Report<O> {
-        match self.reports.recv().await {
+        match self.next_unless_dead().await {
             Some(report) => report,
             None => std::future::pending().await,
         }
+    }
+
+    /// The same, or `None` if the worker has panicked or never had its key.
+    pub async fn next_unless_dead(&mut self) -> Option<Report<O>> {
+        self.reports.recv().await
     }
 
     /// Has the worker coordinate, in its turn, until it gets another result.

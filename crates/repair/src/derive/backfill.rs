@@ -6,6 +6,8 @@
 mod tries;
 
 use std::collections::BTreeMap;
+use std::ops::ControlFlow;
+use std::panic::AssertUnwindSafe;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -57,16 +59,22 @@ struct Sealed {
 
 impl Deriver {
     pub(super) async fn backfill(&self) {
-        let replica = self.seat.node.replica();
+        let (replica, mut failed) = (self.seat.node.replica(), Ranges::default());
         loop {
-            let due = replica.until(|current| self.next_due(current)).await;
-            tokio::select! {
+            let due = replica.until(|current| self.next_due(current, &failed)).await;
+            let is_overtaken = |current: &Arc<Snapshot>| self.next_due(current, &failed).as_ref() != Some(&due);
+            let has_failed = tokio::select! {
                 biased;
-                () = replica.until(|current| (self.next_due(current).as_ref() != Some(&due)).then_some(())) => {}
-                () = self.make(due.clone()) => {}
+                () = replica.until(|current| is_overtaken(current).then_some(())) => false,
+                _ = AssertUnwindSafe(self.make(due.clone())).catch_unwind() => true,
+            };
+            if has_failed {
+                let (tenure, batch) = (self.seat.tenure, due.batch());
+                tracing::error!(?tenure, ?batch, "the node cannot make this derived batch, and goes on without it");
+                failed.insert(batch.number()..batch.number() + 1);
             }
             self.sealings.last.send_replace(BTreeMap::new());
-            if self.next_due(&replica.current()).is_none() {
+            if self.next_due(&replica.current(), &failed).is_none() {
                 self.shared.clear().await;
             }
         }
@@ -74,7 +82,9 @@ impl Deriver {
 
     /// A key table, since it takes long and an interruption would lose its parts, and a pack for one. Or else a page of the summary, which takes a tenth of
     /// the time once it has caught up. Or else the first batch that is due and has a whole row group. Those that may yet be rescued come last.
-    fn next_due(&self, current: &Snapshot) -> Option<Due> {
+    /// One that has `failed` is left to the other members, or to the next committee.
+    fn next_due(&self, current: &Snapshot, failed: &Ranges) -> Option<Due> {
+        let is_untried = |due: &Due| !failed.contains(due.batch().number());
         let (partition, own) = custody_of(&self.seat, current)?;
         let of_a_row_group = || {
             let mut due = Some(current.state.derived_due_from(partition, own.tenure)).filter(|due| !due.is_empty())?;
@@ -83,26 +93,29 @@ impl Deriver {
             // An object is made long before it leaves the window.
             let kept = current.state.indexed_rows_of(partition).filter(|_| current.state.archiving().is_none());
             let old = kept.map_or(u64::MAX, |rows| self.seat.index().borrow().before_last(rows));
+            due.retain(
+                |batch| !matches!(batch.kind, Kind::Figures(it) if !it.can_be_stored(self.seat.format.schema())),
+            );
             due.into_iter().find_map(|batch| {
                 let sources = self.seat.row_group(partition, batch.index)?;
                 let can_make = match partition.retired.sources(batch.number()) {
                     Some(_) => self.seat.index().borrow().has_shared(&sources),
                     None => batch.kind != Kind::Pack || sources.is_tidy_below(old),
                 };
-                can_make.then(|| Due::of_row_group(partition, batch, sources))
+                can_make.then(|| Due::of_row_group(partition, batch, sources)).filter(is_untried)
             })
         };
         // One generation of the summary can follow another for hours, and the partition would fill up meanwhile.
         let is_to_archive = |due: &Due| due.batch().kind == Kind::Pack && partition.archive().has_begun();
-        let table = TableDue::next(&self.seat, current, partition).map(|it| Due::Table(it.into()));
+        let table = TableDue::next(&self.seat, current, partition).map(|it| Due::Table(it.into())).filter(is_untried);
         let table = table.or_else(|| of_a_row_group().filter(is_to_archive));
         let page = || (own.tenure == partition.tenure).then(|| self.seat.next_page(&current.state, partition))?;
-        let page = || page().map(|page| Due::Page(page.into()));
+        let page = || page().map(|page| Due::Page(page.into())).filter(is_untried);
         let first = partition.is_before_first_object().then(page).flatten();
         first.or(table).or_else(page).or_else(of_a_row_group)
     }
 
-    /// It never ends. A job ends the attempts at columns or figures, and the parts that are done wait in memory.
+    /// It ends only if a worker dies. A job ends the attempts at columns or figures, and the parts that are done wait in memory.
     async fn make(&self, due: Due) {
         let (seat, replica) = (self.seat.clone(), self.seat.node.replica());
         let current = seat.node.caught_up().await;
@@ -124,12 +137,15 @@ impl Deriver {
             await_room(&self.seat, || Ranges::from_iter([deriving.number()])).await;
             replica.until(|current| (!is_held_up(current)).then_some(())).await;
             let mut workers = BTreeMap::new();
-            tokio::select! {
+            let outcome = tokio::select! {
                 biased;
-                () = replica.until(|current| is_held_up(current).then_some(())) => {}
-                () = self.work_through(&deriving, &mut workers) => {}
-            }
+                () = replica.until(|current| is_held_up(current).then_some(())) => ControlFlow::Continue(()),
+                outcome = self.work_through(&deriving, &mut workers) => outcome,
+            };
             workers.into_values().for_each(Running::end);
+            if outcome.is_break() {
+                return;
+            }
         }
     }
 
@@ -139,8 +155,12 @@ impl Deriver {
         self.tasks.stand_by(task.into(), self.seat.place, step)
     }
 
-    /// Works towards one part after another, and then the sealing. It ends only if the disk has no room for the result.
-    async fn work_through(&self, deriving: &Arc<Deriving>, workers: &mut BTreeMap<usize, Running<Shares>>) {
+    /// Works towards one part after another, and then the sealing. It ends only if the disk has no room for the result, or breaks if a worker dies.
+    async fn work_through(
+        &self,
+        deriving: &Arc<Deriving>,
+        workers: &mut BTreeMap<usize, Running<Shares>>,
+    ) -> ControlFlow<()> {
         let (sealing, mut tries, mut lacks) = (deriving.sealing(), Tries::default(), vec![0u32; deriving.sealing()]);
         let (mut wanted, mut begun) = (Vec::from_iter((0..=sealing).map(|step| !deriving.has(step))), None);
         let (mut deadline, mut sealer) = (None, None);
@@ -166,13 +186,14 @@ impl Deriver {
             if deadline.is_none() && !wanted[..sealing].contains(&true) {
                 deadline = Some(Instant::now() + tries.patience(self.seat.committee.t()));
             }
-            let reports =
-                select_all(workers.iter_mut().map(|(&step, worker)| Box::pin(worker.next().map(move |it| (it, step)))));
+            let reports = select_all(
+                workers.iter_mut().map(|(&step, worker)| Box::pin(worker.next_unless_dead().map(move |it| (it, step)))),
+            );
             let (report, step) = tokio::select! {
                 biased;
                 () = sleep_until(deadline.unwrap_or_else(Instant::now)), if deadline.is_some() => {
                     if shortage(&self.seat).await.is_some_and(|it| it.keeps_out(deriving.number())) {
-                        return;
+                        return ControlFlow::Continue(());
                     }
                     // The sealing is cheap, so it has a second chance by itself.
                     let first = if tries.is_empty() { sealing } else { deriving.stages };
@@ -187,6 +208,7 @@ impl Deriver {
                 }
                 (report, ..) = reports => report,
             };
+            let Some(report) = report else { return ControlFlow::Break(()) };
             if let (Report::Lacking, Some(lacks)) = (&report, lacks.get_mut(step)) {
                 // Members may hold different results of a stage. But what they lack may also be a batch.
                 *lacks += 1;

@@ -13,8 +13,10 @@ mod recipe;
 mod results;
 mod summarising;
 
+use std::panic::AssertUnwindSafe;
 use std::sync::{Arc, Mutex};
 
+use futures::FutureExt;
 use ledgerline_seat::Seat;
 use ledgerline_tasks::Tasks;
 
@@ -43,10 +45,19 @@ impl Deriver {
         Arc::new(Self { seat, tasks, canvass, spreader, sealings, waits, shared })
     }
 
-    /// A member without its keys can take no part in an attempt.
+    /// A member without its keys can take no part in an attempt. A panic here would come again at each start, and at every member,
+    /// so it ends only that part of the seat's work.
     pub async fn run(&self) {
         if self.seat.keys.is_some() {
-            _ = tokio::join!(self.backfill(), self.confirm_packs(), self.spreader.run());
+            let spreading = self.contained("spreading objects", self.spreader.run());
+            let confirming = self.contained("confirming packs", self.confirm_packs());
+            tokio::join!(self.contained("deriving", self.backfill()), confirming, spreading);
+        }
+    }
+
+    async fn contained(&self, work: &str, doing: impl Future) {
+        if AssertUnwindSafe(doing).catch_unwind().await.is_err() {
+            tracing::error!(tenure = ?self.seat.tenure, work, "a part of the seat's work has panicked, and is given up");
         }
     }
 }
