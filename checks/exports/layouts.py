@@ -145,7 +145,10 @@ def argyle(folder: Path, city: City, work: list[Offer]) -> Written:
 
     reward = gig(work[0]._replace(pay=0, tip=0, bonus=2500, is_completed=True)) | {"earning_type": "incentive"}
     (folder / "gigs.json").write_text(json.dumps({"next": None, "results": [*map(gig, work), reward]}, indent=2))
-    return folder / "gigs.json", [setting("city", "City", city.slug)]
+    return folder / "gigs.json", [
+        setting("city", "City", city.slug),
+        Answer("--set=no_surge=yes", "^These trips had a surge", "yes"),
+    ]
 
 
 def of_notes(city: City) -> list[Answer]:

@@ -63,6 +63,25 @@ test("the page knows a file again, whichever answers are corrected", () => {
   }
 });
 
+test("so it does one that has ends and lengths, whose starts move with each answer about the length", () => {
+  const dice = new Dice(3);
+  const file = notes(LINES[0].replace("Start", "Dropoff time"), ...LINES.slice(1));
+  for (let left = 300; left > 0; left--) {
+    const said = [answers(dice).fields, answers(dice).fields];
+    const [first, second] = said.map((fields) => tagged(file.read({ fields }, schema).trips));
+    assert.deepEqual([second.size, freshAfter(first, second)], [2, []], JSON.stringify(said));
+  }
+});
+
+test("and one whose year is corrected, together with what its pay includes", () => {
+  const sent = (year: string, pay_has_tips: string) => {
+    const fields = { ...answers(new Dice(1)).fields, pay_has_tips: { value: pay_has_tips } };
+    return tagged(notes(...LINES.map((it) => it.replace("2024", year))).read({ fields }, schema).trips);
+  };
+  const second = sent("2024", "yes");
+  assert.deepEqual([second.size, freshAfter(sent("2023", "no"), second)], [2, []]);
+});
+
 test("another day is new work, though two of its three trips began at the same hours", () => {
   const [first, second] = [
     ["15", "19:10", "10"],

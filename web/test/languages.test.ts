@@ -30,7 +30,7 @@ const RUST = /\/\/.*|r#".*?"#|\br"[^"]*"|'\\?.'|(?:expect\(|reason = )"[^"]*"|"(
 /** The page asks where the command says these. */
 const COMMANDS_OWN = [
   /^the (unit|service) of |^the time zone( \(|$)|\((yes or no|AM or PM)\)$/,
-  /^it does not give |^it is not known (what to do|which sheet|whether some rows)|rows would be left out/,
+  /^it does not give |^it is not known (what to do|which sheet|whether some rows)|rows would be left out|^some rows need/,
   /^a trip has no field|is not an amount that columns|^start start_utc/,
 ];
 

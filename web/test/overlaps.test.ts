@@ -66,7 +66,10 @@ function unnamed({ texts, zone }: Sent, said: Sent["said"], miles = "3"): Sent {
 }
 
 /** Notes whose rows overlap, and are all trips. */
-const overlapping = (trips: string[]): Sent => ({ ...notes(trips), said: { ...SAID, real_trips: "all" } });
+const overlapping = (trips: string[]): Sent => ({
+  ...notes(trips),
+  said: { ...SAID, real_trips: "all", shared_time: "yes" },
+});
 
 const TEN = notes(["10:00,uber"]);
 const APART = "0 0 5 20, 30 30 35 50, 60 60 65 80";

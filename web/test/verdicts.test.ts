@@ -3,13 +3,16 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { tagOf } from "../src/saving/tag.ts";
+import type { Field } from "../src/trips/form.ts";
+import { telling } from "../src/trips/said.ts";
 import type { Trip } from "../src/trips/trip.ts";
-import { type Verdicts, judged, keyOf, verdictsOfSaved } from "../src/trips/verdicts.ts";
+import { type Verdicts, judged, keyOf, keyOfChange, verdictsOfSaved } from "../src/trips/verdicts.ts";
 import { notes, schema } from "./support/reading.ts";
 
 const said = { fields: { city: { value: "chicago" }, platform: { value: "lyft" }, service: { value: "ride" } } };
+const stacked = telling(said, "shared_time" as Field, { value: "yes" });
 const file = (...rows: string[]) => notes("Start,Minutes,Miles,Pay,Order ID", ...rows.map((it) => `2024-06-${it}`));
-const read = (verdicts: Verdicts, ...rows: string[]) => judged(file(...rows), said, schema, verdicts);
+const read = (verdicts: Verdicts, ...rows: string[]) => judged(file(...rows), stacked, schema, verdicts);
 const tag = (trip: Trip) => tagOf(new Uint8Array(32), schema.platforms, trip);
 
 const STACK = ["15 13:00,20,3,7,A101", "15 13:04,26,4,8,A102"];
@@ -37,6 +40,25 @@ test("a saved trip is a trip, but one that only resembles it is asked about", ()
   const settled = (...rows: string[]) => read(verdictsOfSaved(read({}, ...rows), saved, tag), ...rows);
   assert.equal(settled(PLAIN, ...STACK).trips.length, 3);
   assert.deepEqual(settled(...STACK, "15 13:04,27,4,8,A103").lacks, ["real_trips"]);
+});
+
+test("each question is put in turn, and a second order that is like the first keeps its pay", () => {
+  const rows = ["15 13:00,20,3,7", "15 13:10,30,4,8", "16 18:00,30,3,6", "16 18:00,30,3,6"];
+  const opened = notes("Start,Minutes,Miles,Pay", ...rows.map((it) => `2024-06-${it}`));
+  const outcome = (...answers: boolean[]) => {
+    const verdicts: Verdicts = {};
+    for (const answer of answers) {
+      const open = judged(opened, said, schema, verdicts).proposals.at(-1)!;
+      for (const row of open.rows) verdicts[keyOfChange(open, row)] = answer;
+    }
+    const { proposals, trips } = judged(opened, said, schema, verdicts);
+    return [proposals.map(({ key }) => key), trips.map((it) => `${it.duration_s / 60} ${it.base_pay_cents}`)];
+  };
+  const both = ["copies", "shared_time"];
+  assert.deepEqual(outcome(), [["copies"], []]);
+  assert.deepEqual(outcome(false), [both, []]);
+  assert.deepEqual(outcome(false, true), [both, ["15 700", "25 800", "30 1200"]]);
+  assert.deepEqual(outcome(true, false), [both, ["20 700", "30 800", "30 600"]]);
 });
 
 test("a template's unused rows are not listed as rows that cannot be used", () => {

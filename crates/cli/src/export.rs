@@ -11,17 +11,16 @@ use clap::Args;
 use ledgerline_client::files::read_as;
 use ledgerline_query::{Schema, Trip};
 use ledgerline_trips::import::{
-    Export, File, ImportError, Imported, Payments, Place, Skipped, Source, dollars, import, is_workbook, oddity,
+    Export, File, ImportError, Imported, Opened, Payments, Place, Said, Skipped, Source, dollars, import, is_workbook,
+    oddity,
 };
 use ledgerline_trips::{ReadError, Reader};
 use serde_json::json;
 
 pub use self::asking::quoted;
-use self::asking::{MOST_LISTED, advice, columns, open_statuses};
+use self::asking::{METRES_A_MILE, MOST_LISTED, advice, columns, described, open_statuses};
 use crate::output::plain;
 use crate::{Failure, Output};
-
-const METRES_A_MILE: f64 = 1609.344;
 
 /// What the driver knows of the file that the file does not say.
 #[derive(Args, Default, PartialEq)]
@@ -87,13 +86,22 @@ impl Mapping {
             return if only_ignores && files.len() == 1 { Ok(None) } else { Err(unusable(&why, &[])) };
         }
         let names_own_columns = given[0].1.windows(10).any(|it| it.eq_ignore_ascii_case(b"started_at"));
-        let mut export = match Export::open_sheet(given, self.sheet.as_deref()) {
-            Ok(export) if is_plain && export.table.is_canonical() && !needs_answers(&export) => return Ok(None),
-            Err(ImportError::NoTable | ImportError::TooLarge) if is_plain && names_own_columns => return Ok(None),
-            Err(why @ ImportError::Sheets(_)) => return Err(unusable(&why, &["Give one by --sheet NAME.".into()])),
-            opened => opened.map_err(|why| unusable(&why, &[]))?,
+        let refused = |why: ImportError, header: &[String]| match why {
+            ImportError::NoTable | ImportError::TooLarge if is_plain && names_own_columns => Ok(None),
+            ImportError::Sheets(_) => Err(unusable(&why, &["Give one by --sheet NAME.".into()])),
+            ImportError::MissingColumn(_) => Err(unusable(&why, &[columns(header)])),
+            why => Err(unusable(&why, &[])),
         };
-        self.amend(&mut export).map_err(|why| unusable(&why, &columns(&export)))?;
+        let opened = match Opened::new(given, self.sheet.as_deref()) {
+            Ok(opened) => opened,
+            Err(why) => return refused(why, &[]),
+        };
+        let header = opened.header().to_vec();
+        let export = match opened.hear(&self.said(&header).map_err(|why| unusable(&why, &[columns(&header)]))?) {
+            Ok(export) if is_plain && export.table.is_canonical() && !needs_answers(&export) => return Ok(None),
+            Ok(export) => export,
+            Err(why) => return refused(why, &header),
+        };
         explain(&export, output);
         let imported = import(&export, schema).map_err(|why| unusable(&why, &advice(&export, &why, output)))?;
         report(&export, &imported, output);
@@ -112,8 +120,8 @@ impl Mapping {
         Ok(Reader::own(file, schema)?.ignoring(&self.ignored))
     }
 
-    fn amend(&self, export: &mut Export) -> anyhow::Result<()> {
-        let header = Vec::from_iter(export.table.header().iter().map(|it| it.to_lowercase()));
+    fn said(&self, header: &[String]) -> anyhow::Result<Said> {
+        let header = Vec::from_iter(header.iter().map(|it| it.to_lowercase()));
         let mut named = BTreeMap::from_iter(self.ignored.iter().map(|it| (it.to_lowercase(), "--ignore".to_owned())));
         let mut source = |field: &String, place: &String| {
             // A heading may have colons in it, and so may a unit.
@@ -127,27 +135,24 @@ impl Mapping {
             }
             Ok(Source { column: Some(column.into()), unit, ..Source::default() })
         };
-        self.ignored.iter().try_for_each(|column| export.ignore(column))?;
+        let mut fields = BTreeMap::<String, Source>::new();
         for (field, place) in &self.columns {
-            export.tell(field.clone(), source(field, place)?)?;
+            fields.insert(field.clone(), source(field, place)?);
         }
         for (parts, is_subtracted) in [(&self.added, false), (&self.subtracted, true)] {
             for (field, place) in parts {
-                let plus = vec![Source { is_subtracted, ..source(field, place)? }];
-                export.tell(field.clone(), Source { plus, ..Source::default() })?;
+                fields.entry(field.clone()).or_default().plus.push(Source { is_subtracted, ..source(field, place)? });
             }
         }
         for (field, value) in &self.values {
-            let (field, said) = match field.strip_prefix("service:") {
-                Some(app) => ("service", Source { by_app: [(app.into(), value.clone())].into(), ..Source::default() }),
-                None => (field.as_str(), Source { value: Some(value.clone()), ..Source::default() }),
-            };
-            export.tell(field.into(), said)?;
+            match field.strip_prefix("service:") {
+                Some(app) => _ = fields.entry("service".into()).or_default().by_app.insert(app.into(), value.clone()),
+                None => fields.entry(field.clone()).or_default().value = Some(value.clone()),
+            }
         }
-        self.cells.iter().try_for_each(|(row, column, text)| export.correct(*row, column, text))?;
-        export.tell("started_at".into(), Source { zone: self.timezone.clone(), ..Source::default() })?;
-        export.recipe.renames.extend(self.renames.iter().cloned());
-        Ok(())
+        fields.entry("started_at".into()).or_default().zone = self.timezone.clone();
+        let (ignored, corrections) = (self.ignored.clone(), self.cells.clone());
+        Ok(Said { ignored, fields, corrections, renames: self.renames.iter().cloned().collect(), ..Said::default() })
     }
 }
 
@@ -168,10 +173,10 @@ fn explain(Export { recipe, table, .. }: &Export, output: Output) {
         .iter()
         .filter(|(field, it)| it.parts().any(|it| it.column.is_some()) && !recipe.is_outranked(table, field))
     {
-        let described = |it: &Source| json!({"column": it.column, "unit": it.unit});
-        let guess = guesses.entry(field).or_insert(described(source));
+        let origin = |it: &Source| json!({"column": it.column, "unit": it.unit});
+        let guess = guesses.entry(field).or_insert(origin(source));
         if !source.plus.is_empty() {
-            guess["plus"] = source.plus.iter().map(described).collect();
+            guess["plus"] = source.plus.iter().map(origin).collect();
         }
         for (at, Source { column, unit, is_subtracted, .. }) in
             source.parts().enumerate().filter(|(_, it)| it.column.is_some())
@@ -199,15 +204,7 @@ fn show_samples(Imported { trips, places, .. }: &Imported, output: Output) {
     for at in BTreeSet::from_iter([0, last].into_iter().chain(best).filter(|&at| at < trips.len())) {
         let (trip, Place { file, row }) = (&trips[at], &places[at][0]);
         output.record(&json!({"event": "sample", "file": file, "row": row, "trip": trip}));
-        let (minutes, miles) = (f64::from(trip.duration_s) / 60.0, f64::from(trip.distance_m) / METRES_A_MILE);
-        let [pay, tip, bonus, all] =
-            [trip.base_pay_cents, trip.tip_cents, trip.bonus_cents, earned(trip)].map(|it| dollars(it.into()));
-        output.say(format!(
-            "Row {row}: {}, {} {}, {minutes:.0} minutes, {miles:.1} miles, {pay} + {tip} tip + {bonus} bonus = {all}",
-            trip.started_at.local().format("%a %b %-d %Y, %-I:%M %p"),
-            trip.platform,
-            trip.service.name(),
-        ));
+        output.say(format!("Row {row}: {}", described(trip)));
     }
 }
 

@@ -8,12 +8,12 @@
 use std::cell::RefCell;
 
 use ledgerline_query::Schema;
-use ledgerline_trips::import::{Export, Form, ImportError, Said};
+use ledgerline_trips::import::{Form, ImportError, Opened, Said, Sitting};
 use serde::{Deserialize, Serialize};
 
 thread_local! {
     static BUFFER: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
-    static EXPORT: RefCell<Option<Export>> = const { RefCell::new(None) };
+    static EXPORT: RefCell<Option<Sitting>> = const { RefCell::new(None) };
 }
 
 #[derive(Deserialize)]
@@ -71,17 +71,17 @@ pub extern "C" fn response() -> *const u8 {
     BUFFER.with_borrow(|it| it.as_ptr())
 }
 
-fn serve<'a>(export: &'a mut Option<Export>, request: Request, mut bytes: &[u8]) -> Result<Response<'a>, ImportError> {
+fn serve<'a>(export: &'a mut Option<Sitting>, request: Request, mut bytes: &[u8]) -> Result<Response<'a>, ImportError> {
     match request {
         Request::Open { files, sheet } => {
             let file = |(name, length)| (name, bytes.split_off(..length).expect("the files follow").to_vec());
-            let opened = Export::open_sheet(files.into_iter().map(file).collect(), sheet.as_deref())?;
-            Ok(Response::Headings(export.insert(opened).table.header()))
+            let opened = Opened::new(files.into_iter().map(file).collect(), sheet.as_deref())?;
+            Ok(Response::Headings(export.insert(Sitting::new(opened)?).header()))
         }
         Request::Read { said, cities, platforms, now_s } => {
             let export = export.as_mut().expect("it has been opened");
             let schema = Schema::new(cities, platforms).expect("the lists are a charter's");
-            Ok(Response::Form(Box::new(Form::of(export, said, &schema, now_s))))
+            Ok(Response::Form(Box::new(export.form(&said, &schema, now_s))))
         }
     }
 }

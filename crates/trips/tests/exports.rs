@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use ledgerline_query::Schema;
 use ledgerline_trips::Reader;
-use ledgerline_trips::import::{Export, File, ImportError, Imported, Source, import};
+use ledgerline_trips::import::{File, ImportError, Imported, Opened, Said, import};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
@@ -60,13 +60,10 @@ fn read(case: &Value, schema: &Schema) -> Result<Imported, ImportError> {
         decode::<Option<Vec<String>>>(&case["lines"]).map(|lines| ("table.csv".into(), lines.join("\n").into())),
     );
     let files = if case["zipped"] == true { zipped(files) } else { files };
-    let mut export = Export::open_sheet(files, case["sheet"].as_str())?;
+    let (renames, ignored, fields) = (decode(&case["renames"]), decode(&case["ignored"]), decode(&case["fields"]));
+    let said = Said { renames, ignored, fields, ..Said::default() };
+    let export = Opened::new(files, case["sheet"].as_str())?.hear(&said)?;
     assert!(case["name"].is_null() || case["name"] == export.recipe.name);
-    export.recipe.renames = decode(&case["renames"]);
-    decode::<Vec<String>>(&case["ignored"]).iter().try_for_each(|column| export.ignore(column))?;
-    for (field, said) in decode::<BTreeMap<String, Source>>(&case["fields"]) {
-        export.tell(field, said)?;
-    }
     import(&export, schema)
 }
 
@@ -83,6 +80,9 @@ fn outcome(case: &Value, schema: &Schema) -> Vec<(&'static str, Value)> {
         }
         Err(ImportError::Doubts(doubts)) => {
             vec![("doubts", doubts.iter().map(|it| json!([it.row, it.reason])).collect())]
+        }
+        Err(ImportError::Proposals(open)) => {
+            vec![("proposes", open.iter().map(|it| json!([it.key, it.rows.len()])).collect())]
         }
         Err(ImportError::LeftOut(lost)) => vec![("lost", lost.iter().map(|it| it.place.row).collect())],
         Err(why) => vec![("refused", why.to_string().into())],
@@ -104,15 +104,15 @@ fn each_export_gives_its_trips_and_the_reason_for_every_other_row_or_is_refused_
 #[test]
 fn a_zip_that_is_cut_short_or_unpacks_to_too_much_is_refused() {
     let mut files = zipped(vec![("trips.csv".into(), vec![b' '; 101 << 20])]);
-    assert!(matches!(Export::open(files.clone()), Err(ImportError::TooLarge)));
+    assert!(matches!(Opened::new(files.clone(), None), Err(ImportError::TooLarge)));
     files[0].1.truncate(1000);
-    assert!(matches!(Export::open(files), Err(ImportError::Zip)));
+    assert!(matches!(Opened::new(files, None), Err(ImportError::Zip)));
 }
 
 #[test]
 fn a_workbook_that_unpacks_to_too_much_is_refused_whatever_it_is_called() {
     let files = zipped(vec![("xl/workbook.xml".into(), vec![b' '; 33 << 20])]);
-    assert!(matches!(Export::open(files), Err(ImportError::LargeWorkbook)));
+    assert!(matches!(Opened::new(files, None), Err(ImportError::LargeWorkbook)));
 }
 
 #[test]
@@ -121,7 +121,7 @@ fn the_canonical_recipe_reads_a_good_row_as_the_strict_reader_does() {
     let text = std::fs::read_to_string(path("canonical.csv")).unwrap().lines().take(3).collect::<Vec<_>>().join("\n");
     std::fs::write(&file, &text).unwrap();
     let strict = Reader::own(&file, &schema).unwrap().next().unwrap().unwrap();
-    let export = Export::open(vec![("own.csv".into(), text.into())]).unwrap();
+    let export = Opened::new(vec![("own.csv".into(), text.into())], None).unwrap().hear(&Said::default()).unwrap();
     let mut stored = strict.trips.unwrap();
     stored.iter_mut().for_each(|trip| trip.started_at = trip.started_at.in_whole_seconds());
     assert_eq!(import(&export, &schema).unwrap().trips, stored);

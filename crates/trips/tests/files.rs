@@ -130,6 +130,14 @@ fn lines_are_counted_as_an_editor_counts_them() {
 }
 
 #[test]
+fn an_id_with_a_space_beside_it_is_refused_and_makes_no_second_driver() {
+    for id in [" ann", "ann ", "ann\u{a0}"] {
+        let message = complaint(csv([HEADER, ROW, &row_with("driver_id", id)].join("\n")));
+        assert!(message.starts_with("line 3, column driver_id") && message.contains("has a space"), "{message}");
+    }
+}
+
+#[test]
 fn a_bad_value_spoils_only_its_own_run() {
     let (bob, bad) = (row_with("driver_id", "bob"), row_with("wait_s", "x"));
     let runs = csv([HEADER, ROW, &bad, ROW, &bob, ROW].join("\n")).unwrap().map(Result::unwrap);

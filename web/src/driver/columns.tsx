@@ -73,7 +73,7 @@ export function Columns({ asked, ...rest }: Editing & { asked: Question[] }) {
   );
 }
 
-function Use({ column, field: likely, sample, differs_in, ...editing }: Editing & Question) {
+function Use({ column, field: likely, sample, differs_in, contradicts, ...editing }: Editing & Question) {
   const { form, said, onChange } = editing;
   const isLikely = (kind: string[][]) => Number(kind.some(([option]) => option.endsWith(` ${likely}`)));
   // The likeliest kind comes first. A column of bare numbers may be of any.
@@ -98,6 +98,7 @@ function Use({ column, field: likely, sample, differs_in, ...editing }: Editing 
         onChoose={choose}
       />
       {use && <Unit {...editing} name={column} units={form.units.find((it) => it.column === column)} />}
+      {contradicts && <p class="faint">{t("It does not agree with the date or the city of its row.")}</p>}
       {differs_in && (
         <p class="faint">{t("In row {0} it is not the time from the start to the end.", String(differs_in))}</p>
       )}

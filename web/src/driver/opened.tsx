@@ -19,6 +19,7 @@ import { Contribute } from "./contribute.tsx";
 import { Corrections, type Editing, OWN_ZONE, Renames, Unsaid, useAsked } from "./mapping.tsx";
 import { Pay } from "./pay.tsx";
 import { Preview } from "./preview.tsx";
+import { Proposals } from "./proposals.tsx";
 import { Agreement, Doubts, LeftOut, OddCells } from "./rows.tsx";
 import { Statuses } from "./statuses.tsx";
 import type { Wallet } from "./store.ts";
@@ -57,7 +58,12 @@ function Reading({
   useMemo(() => {
     if (!recalled) return;
     const tag = (trip: Trip) => recalled.tag(schema, trip);
-    Object.assign(before, verdictsOfSaved(opened.read(said, schema), recalled.saved.keys(), tag));
+    // Each verdict may bring up the next question. One that the driver gave on this device stands.
+    for (;;) {
+      const saved = verdictsOfSaved(judged(opened, said, schema, before), recalled.saved.keys(), tag);
+      if (Object.keys(saved).every((key) => key in before)) return;
+      Object.assign(before, { ...saved, ...before });
+    }
   }, [said, recalled, schema.cities.length]);
   const verdicts = { ...before, ...given };
   const form = useMemo(
@@ -90,6 +96,7 @@ function Reading({
         )}
         <Unsaid {...editing} asked={asked} />
         <Questions {...editing} answered={answered.columns} listing={listing} pool={own.pool} />
+        <Proposals {...judging} proposals={form.proposals} before={before} />
         {form.doubts.length > 0 && !form.refusal && <Doubts {...judging} before={before} />}
         <OddCells {...editing} />
         {form.guessed && (

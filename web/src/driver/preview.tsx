@@ -52,6 +52,16 @@ export function Preview({ form, onConfirm, children }: Previewing) {
 }
 
 function Sample({ form, row, trip }: { form: Form; row: number; trip: Trip }) {
+  const written = form.cells[row].filter((cell, at) => cell !== "" && !form.unused.includes(form.columns[at]?.[0]));
+  return (
+    <li>
+      <Figures trip={trip} />
+      <div class="faint picked">{t("Row {0}: {1}", String(row), written.map(sampled).join(" · "))}</div>
+    </li>
+  );
+}
+
+export function Figures({ trip }: { trip: Trip }) {
   const start = wallClock(trip).toLocaleString(locale, { dateStyle: "medium", timeStyle: "short", timeZone: "UTC" });
   const miles = whole(Math.round((10 * trip.distance_m) / METRES_A_MILE) / 10);
   const parts = [
@@ -59,12 +69,10 @@ function Sample({ form, row, trip }: { form: Form; row: number; trip: Trip }) {
     ...(trip.tip_cents > 0 ? [t("{0} tip", money(trip.tip_cents))] : []),
     ...(trip.bonus_cents > 0 ? [t("{0} bonus", money(trip.bonus_cents))] : []),
   ];
-  const written = form.cells[row].filter((cell, at) => cell !== "" && !form.unused.includes(form.columns[at]?.[0]));
   return (
-    <li>
+    <>
       <strong>{t("{0}: {1} min, {2} mi", start, Math.round(trip.duration_s / 60), miles)}</strong>
       {parts.length > 1 ? `${parts.join(" + ")} = ${money(pay(trip))}` : parts[0]}
-      <div class="faint picked">{t("Row {0}: {1}", String(row), written.map(sampled).join(" · "))}</div>
-    </li>
+    </>
   );
 }

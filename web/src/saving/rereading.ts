@@ -35,6 +35,12 @@ const ANSWERS: Likeness = {
   holds: (a, b) => mayShareApp(a, b) && isImported(a, b),
 };
 
+const END: Likeness = {
+  keys: ({ start, span }) => [`${start + span}`],
+  sought: ({ start, span, trip: { rereadings = [] } }) => rereadings.map((by) => `${start + span + by}`),
+  holds: (a, b) => mayShareApp(a, b) && !!a.trip.is_typed,
+};
+
 const DIAL: Likeness = {
   keys: (work) => [`${dialOf(work)}`],
   holds: ANSWERS.holds,
@@ -48,7 +54,7 @@ const DIAL: Likeness = {
 
 const ROUTINE: Likeness = {
   keys: (work) => [[dialOf(work), work.span, work.amounts].join()],
-  holds: (a, b) => mayShareApp(a, b) && !!a.trip.is_typed,
+  holds: END.holds,
   areEnough: areNoChance,
 };
 
@@ -65,6 +71,12 @@ const BOTH_FIGURES: Likeness = {
     const hasMoved = a.start !== b.start && (a.trip.is_typed || (a.start - b.start) % DAY_S === 0);
     return mayShareApp(a, b) && a.span === b.span && a.amounts === b.amounts && hasMoved;
   },
+};
+
+const OTHER_YEAR: Likeness = {
+  keys: (work) => [[dialOf(work), new Date(1000 * work.start).toISOString().slice(5, 10)].join()],
+  holds: (a, b) =>
+    END.holds(a, b) && (a.span === b.span || a.amounts === b.amounts) && Math.abs(a.start - b.start) > DAY_S,
 };
 
 /** The trips that have a likeness, each with its earliest twin, if they are most of the new trips or of what the file lacks. */
@@ -87,7 +99,9 @@ export function reread(unsaved: Sent[], rest: Kept[]): [Sent, Kept[]][] {
   const uploads = grouped(unsaved.some((it) => it.trip.is_day_told) ? rest : [], (it) => [it.sequence]);
   return [
     ...[...uploads.values()].flatMap((upload) => find(DIAL, unsaved, upload)),
-    ...[ROUTINE, ONE_FIGURE, ANSWERS, BOTH_FIGURES].flatMap((likeness) => find(likeness, unsaved, rest)),
+    ...[ROUTINE, ONE_FIGURE, OTHER_YEAR, END, ANSWERS, BOTH_FIGURES].flatMap((likeness) =>
+      find(likeness, unsaved, rest),
+    ),
   ];
 }
 

@@ -41,6 +41,7 @@ export interface Question {
   field: Field;
   sample: string;
   differs_in?: number;
+  contradicts?: boolean;
 }
 
 export interface Ambiguity {
@@ -53,6 +54,20 @@ export interface Doubt {
   row: number;
   reason: string;
   trip: Trip;
+}
+
+/** A question about values that their rows do not state. It is answered under its `key`, as a field's value is. */
+export interface Proposal {
+  key: string;
+  question: string;
+  rows: Change[];
+}
+
+/** One row, before and after a yes. */
+export interface Change {
+  row: number;
+  before: string[];
+  after: Trip;
 }
 
 export interface Skipped {
@@ -81,6 +96,7 @@ export interface Form {
   remarks: Record<string, string[]>;
   statuses: [word: string, isCompleted: boolean | null][];
   strangers: [name: string, field: Field][];
+  proposals: Proposal[];
   doubts: Doubt[];
   skipped: Skipped[];
   lost: Skipped[];

@@ -23,7 +23,7 @@ export interface Export {
 export class Unusable extends Error {}
 
 /** Verdicts on rows take a few readings, which are not made again at each tick. */
-const MOST_FORMS = 4;
+const MOST_FORMS = 6;
 
 interface Exports {
   memory: WebAssembly.Memory;

@@ -1,8 +1,8 @@
-// What the driver says of single rows: which of those in doubt are trips, and which may be left out. Each verdict is kept
-// under a digest of its row's cells and of why it was asked about. So it holds wherever that question comes again.
+// What the driver says of single rows: which may be read as is proposed, which of those in doubt are trips, and which may be left out.
+// Each verdict is kept under a digest of its row's cells and of why it was asked about. So it holds wherever that question comes again.
 
 import { workOf } from "../saving/tag.ts";
-import type { Doubt, Form, Skipped } from "./form.ts";
+import type { Change, Doubt, Field, Form, Proposal, Skipped } from "./form.ts";
 import type { Export, Lists } from "./importer.ts";
 import { digestOf } from "./remembering.ts";
 import { type Said, telling } from "./said.ts";
@@ -14,23 +14,47 @@ export type Verdicts = Record<string, boolean>;
 export const keyOf = ({ cells }: Form, { row, reason, ...rest }: Doubt | Skipped) =>
   digestOf([cells[row] ?? ("trip" in rest ? rest.trip : [rest.file, row]), reason]);
 
-/** The form once the verdicts are heard. Rows in doubt hold it up until each has one, and so do those that are lost. */
-export function judged(opened: Export, said: Said, lists: Lists, verdicts: Verdicts): Form {
-  let form = opened.read(said, lists);
-  const verdictOn = (row: Doubt | Skipped) => verdicts[keyOf(form, row)];
-  if (form.doubts.length > 0 && form.doubts.every((it) => verdictOn(it) !== undefined)) {
-    const real = form.doubts.filter(verdictOn).map(({ row }) => row);
-    said = telling(said, "real_trips", { value: real.join() || "none" });
-    form = opened.read(said, lists);
-  }
-  if (form.lost.length === 0 || !form.lost.every(verdictOn)) return form;
-  return { ...opened.read(telling(said, "leave_out", { value: String(form.lost.length) }), lists), lost: form.lost };
+export const keyOfChange = ({ key }: Proposal, { before, after }: Change) =>
+  digestOf([key, before, after.started_at, after.city, after.platform, after.duration_s]);
+
+/** The answer that the verdicts give to a form's first open question about rows, if each of its rows has one. */
+function answerTo(form: Form, verdicts: Verdicts): [field: Field, rows: string] | undefined {
+  const [proposal] = form.proposals;
+  if (!proposal && !form.lacks.includes("real_trips")) return;
+  const keyed = proposal
+    ? proposal.rows.map((it) => ({ row: it.row, verdict: verdicts[keyOfChange(proposal, it)] }))
+    : form.doubts.map((it) => ({ row: it.row, verdict: verdicts[keyOf(form, it)] }));
+  if (keyed.some(({ verdict }) => verdict === undefined)) return;
+  const agreed = keyed.filter(({ verdict }) => verdict).map(({ row }) => row);
+  return [(proposal?.key ?? "real_trips") as Field, agreed.join() || "none"];
 }
 
-/** A row in doubt is a trip if the driver has saved that very trip, from whichever device. */
+/**
+ * The form once the verdicts are heard. Each question holds it up until all its rows have one, and so do the rows that are lost.
+ * Its proposals are those that have been answered, and the next.
+ */
+export function judged(opened: Export, said: Said, lists: Lists, verdicts: Verdicts): Form {
+  let form = opened.read(said, lists);
+  const proposals = form.proposals.slice(0, 1);
+  for (let answer; (answer = answerTo(form, verdicts));) {
+    said = telling(said, answer[0], { value: answer[1] });
+    form = opened.read(said, lists);
+    proposals.push(...form.proposals.slice(0, 1));
+  }
+  const { lost } = form;
+  if (lost.length > 0 && lost.every((it) => verdicts[keyOf(form, it)]))
+    form = opened.read(telling(said, "leave_out", { value: String(lost.length) }), lists);
+  return { ...form, lost, proposals };
+}
+
+/** The driver has said yes to a row if they have saved the very trip that a yes makes of it, from whichever device. */
 export function verdictsOfSaved(form: Form, saved: Iterable<string>, tag: (trip: Trip) => string): Verdicts {
-  if (form.doubts.length === 0) return {};
+  const keyed = [
+    ...form.doubts.map((it) => [keyOf(form, it), it.trip] as const),
+    ...form.proposals.flatMap((it) => it.rows.map((row) => [keyOfChange(it, row), row.after] as const)),
+  ];
+  if (keyed.length === 0) return {};
   const identities = new Set([...saved].map((it) => workOf(it).identity));
-  const real = form.doubts.filter(({ trip }) => identities.has(workOf(tag(trip)).identity));
-  return Object.fromEntries(real.map((it) => [keyOf(form, it), true]));
+  const known = keyed.filter(([, trip]) => identities.has(workOf(tag(trip)).identity));
+  return Object.fromEntries(known.map(([key]) => [key, true]));
 }

@@ -12,11 +12,15 @@ const dropDowns = (page: Page) => page.getByRole("main").getByRole("combobox").c
 
 export function notes(stage: Stage) {
   it("counts the minutes of stacked orders once, and is not asked about them again, on any phone", async () => {
-    const { page, notes, send, hasSaved } = await driverIn(stage, 2037);
+    const { page, notes, answer, canSend, send, hasSaved } = await driverIn(stage, 2037);
     const week = ["Minutes,Miles,Pay", "06-15 13:00,20,3,7", "06-15 13:04,26,4,8", "06-16 13:00,30,5,10"] as const;
     await notes(...week);
     await page.getByRole("checkbox", { name: "Row 3" }).check();
     await press(page, "The ticked rows are trips");
+    await see(page, /Jun 15, 2037, 1:04\sPM: 18 min, 4 mi/);
+    assert.ok(!(await canSend()));
+    await inspect(page, "phone-proposal");
+    await answer(/Did you drive them at once/, "Yes");
     await see(page, "16 min do not count twice");
     await see(page, "$25.00");
     await send(3);
@@ -27,6 +31,7 @@ export function notes(stage: Stage) {
     await see(page, "In all: 4 trips, which paid $34.00.");
     await see(page, "Contribute 1 new trip");
     assert.equal(await shown(page, "Are these rows trips?"), 0);
+    assert.equal(await shown(page, "Is this right?"), 0);
     await inspect(page, "phone-stacked");
 
     await press(page, "My key");

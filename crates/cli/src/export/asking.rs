@@ -2,7 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use ledgerline_trips::import::{Ambiguity, Doubt, Export, ImportError, OddCell, Place, Question, Skipped};
+use ledgerline_query::Trip;
+use ledgerline_trips::import::{
+    Ambiguity, Change, Doubt, Export, ImportError, OddCell, Place, Proposal, Question, Skipped, dollars,
+};
 use serde_json::json;
 
 use crate::Output;
@@ -12,20 +15,35 @@ const CLOCK: &str = "Give --set clock=pm, clock=am or clock=24-hour. If such tim
                      first of twelve hours that hold them all, as in --set clock=from-10am.";
 /// So many words of a column of statuses, or rows that would be left out, are spelt out.
 pub const MOST_LISTED: usize = 20;
+pub const METRES_A_MILE: f64 = 1609.344;
 
 /// A word that can be pasted into a shell, whatever a file's headings have in them.
 pub fn quoted(word: &str) -> String {
     format!("'{}'", plain(word).replace('\'', r"'\''"))
 }
 
-pub fn columns(Export { table, recipe, .. }: &Export) -> Vec<String> {
-    Vec::from_iter(recipe.guessed.then(|| format!("Its columns are {}.", table.header().join(", "))))
+pub fn columns(header: &[String]) -> String {
+    format!("Its columns are {}.", header.join(", "))
+}
+
+/// A trip, for its driver to compare with its row.
+pub fn described(trip: &Trip) -> String {
+    let (minutes, miles) = (f64::from(trip.duration_s) / 60.0, f64::from(trip.distance_m) / METRES_A_MILE);
+    let amounts = [trip.base_pay_cents, trip.tip_cents, trip.bonus_cents].map(i128::from);
+    let ([pay, tip, bonus], all) = (amounts.map(dollars), dollars(amounts.iter().sum()));
+    format!(
+        "{}, {} {} in {}, {minutes:.0} minutes, {miles:.1} miles, {pay} + {tip} tip + {bonus} bonus = {all}",
+        trip.started_at.local().format("%a %b %-d %Y, %-I:%M %p"),
+        trip.platform,
+        trip.service.name(),
+        trip.city,
+    )
 }
 
 /// How to answer. All that is open is asked at once.
 pub fn advice(export: &Export, why: &ImportError, output: Output) -> Vec<String> {
     let ask = |question: &Question| {
-        let Question { column, field, sample, differs_in } = question;
+        let Question { column, field, sample, differs_in, contradicts } = question;
         output.record(&json!({"event": "question", "column": column, "field": field, "sample": sample}));
         if let Some(row) = differs_in {
             return format!(
@@ -33,6 +51,14 @@ pub fn advice(export: &Export, why: &ImportError, output: Output) -> Vec<String>
                  give --map {} if that column is the whole trip, --add {} if it comes on top, or --ignore {}",
                 quoted(&format!("duration_s={column}")),
                 quoted(&format!("added_s={column}")),
+                quoted(column)
+            );
+        }
+        if *contradicts {
+            let what = if *field == "city" { "city" } else { "date" };
+            return format!(
+                "{column} (such as {sample:.40}) does not agree with the {what} of its row. Correct the file or the options, or give \
+                 --ignore {} if the {what} is right",
                 quoted(column)
             );
         }
@@ -62,7 +88,8 @@ pub fn advice(export: &Export, why: &ImportError, output: Output) -> Vec<String>
                 is_lost.then(|| format!("Row {} was taken for its headings.", export.table.rows_above + 1)),
             );
             let choices = export.ambiguities().iter().map(choice).collect();
-            [vec![options], choices, header, columns(export), export.questions().iter().map(ask).collect()].concat()
+            let columns = Vec::from_iter(export.recipe.guessed.then(|| columns(export.table.header())));
+            [vec![options], choices, header, columns, export.questions().iter().map(ask).collect()].concat()
         }
         ImportError::Total { column, .. } => {
             vec![format!(
@@ -76,6 +103,7 @@ pub fn advice(export: &Export, why: &ImportError, output: Output) -> Vec<String>
         )],
         ImportError::MayBeShifts => vec!["If each row is one trip after all, give --set rows_are_trips=yes".into()],
         ImportError::Doubts(doubts) => ask_about_rows(doubts, output),
+        ImportError::Proposals(proposals) => proposals.iter().flat_map(|it| propose(it, output)).collect(),
         ImportError::LeftOut(lost) => {
             output.record(&json!({"event": "question", "field": "leave_out", "rows": lost}));
             let rows = lost.iter().take(MOST_LISTED).map(ask_about_cell);
@@ -84,6 +112,22 @@ pub fn advice(export: &Export, why: &ImportError, output: Output) -> Vec<String>
         }
         _ => Vec::new(),
     }
+}
+
+/// The question, its rows before and after a yes, and the option that answers it.
+fn propose(Proposal { key, question, rows }: &Proposal, output: Output) -> Vec<String> {
+    output.record(&json!({"event": "question", "field": key, "question": question, "rows": rows}));
+    let shown = |Change { row, before, after }: &Change| {
+        [format!("Row {row}: {}", before.join(" | ")), format!("  becomes {}", described(&after.trip))]
+    };
+    let rest = Vec::from_iter(rows.iter().skip(MOST_LISTED).map(|it| it.row.to_string()));
+    let rest = (!rest.is_empty()).then(|| format!("Likewise row {}. --json shows them all.", rest.join(",")));
+    let answer = format!(
+        "Give --set {key}=yes, --set {key}=no, or the rows for which it is yes, such as --set {key}={}",
+        rows[0].row
+    );
+    let lines = rows.iter().take(MOST_LISTED).flat_map(shown).chain(rest);
+    [(*question).to_owned()].into_iter().chain(lines).chain([answer]).collect()
 }
 
 /// The readings to choose from.

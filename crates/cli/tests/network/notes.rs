@@ -9,6 +9,7 @@ const SAID: &str =
     "--timezone America/Chicago --set city=boston --set platform=lyft --set service=ride --set currency=usd";
 const OWN: &str = "started_at,city,platform,service,duration_s,wait_s,distance_m,base_pay_cents,tip_cents,bonus_cents,\
                    rider_fare_cents,surge_pct";
+const STACKED: &str = "--set real_trips=all --set shared_time=yes";
 
 fn up() -> Cooperative {
     Cooperative::up(&format!("--nodes 4 --committee 4 {UNGUARDED}"))
@@ -98,20 +99,25 @@ fn a_stack_counts_each_second_once_and_is_known_again_if_its_orders_were_saved_w
     };
     let worked =
         || network.run(&["query", "SELECT count(*), sum(duration_s) FROM trips"]).ok().pop().unwrap()["rows"].take();
-    notes(&["2024-06-01 17:48,18:09,3,7", "2024-06-01 17:52,18:20,4,8"], "--set real_trips=all").ok();
+    let stack = ["2024-06-01 17:48,18:09,3,7", "2024-06-01 17:52,18:20,4,8"];
+    let unanswered = notes(&stack, "--set real_trips=all");
+    unanswered.fails(2, "Row 3: 2024-06-01 17:52 | 18:20 | 4 | 8");
+    unanswered.fails(2, "becomes Sat Jun 1 2024, 5:52 PM, lyft ride in boston, 20 minutes");
+    unanswered.fails(2, "Give --set shared_time=yes");
+    notes(&stack, STACKED).ok();
     assert_eq!(worked(), json!([[2, 32 * 60]]));
 
     let stack = ["2024-06-02 17:48,18:09,2,6", "2024-06-02 17:52,18:20,5,9"];
     notes(&stack[..1], "").ok();
     notes(&stack[1..], "--other-trips 2").ok();
     let saved = worked();
-    let again = notes(&stack, "--set real_trips=all").ok();
+    let again = notes(&stack, STACKED).ok();
     assert_eq!((&again.last().unwrap()["left_out"], worked()), (&Value::Null, saved));
 
     // A second order that is noted later is no rival of the first.
     let stack = ["2024-06-03 13:11,13:35,6,11", "2024-06-03 13:13,13:46,6,11"];
     notes(&stack[..1], "").ok();
-    notes(&stack, "--set real_trips=all").ok();
+    notes(&stack, STACKED).ok();
     assert_eq!(worked()[0][0], 6);
 }
 

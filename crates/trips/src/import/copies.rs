@@ -46,11 +46,33 @@ fn overlap(one: &Trip, other: &Trip) -> bool {
     span(one).0 < span(other).1 && span(other).0 < span(one).1
 }
 
+/// Whether the file itself says that two rows with one trip are one: by an id, or by being a program's.
+pub fn is_certain(table: &Table, recipe: &Recipe, first: &Row, other: &Row) -> bool {
+    let [one, two] = [first, other].map(|row| ids(table, recipe).map_or("", |it| table.cell(row, it)));
+    if recipe.guessed {
+        one.len() > 2 && first.cells == other.cells
+    } else {
+        one == two || one.is_empty() || two.is_empty()
+    }
+}
+
+/// Makes one trip of two orders that took the same time and way.
+pub fn add_pay(first: &mut Trip, other: &Trip) {
+    first.base_pay_cents = first.base_pay_cents.saturating_add(other.base_pay_cents);
+    first.tip_cents = first.tip_cents.saturating_add(other.tip_cents);
+    first.bonus_cents = first.bonus_cents.saturating_add(other.bonus_cents);
+    first.rider_fare_cents = first.rider_fare_cents.zip(other.rider_fare_cents).map(|(a, b)| a.saturating_add(b));
+}
+
+fn ids<'a>(table: &'a Table, recipe: &'a Recipe) -> Option<&'a String> {
+    let own = || table.header.iter().find(|it| recipe.guessed && says(&it.replace('#', " id"), "trip_id"));
+    recipe.record_columns.as_ref().map(|it| &it[0]).or_else(own)
+}
+
 /// The rows that may be copies of earlier ones, each with the reason. An app's have the same id, or the same start, distance
 /// and pay. A driver's may number each day's orders anew, so theirs need the same id, distance and pay.
 pub fn likely(table: &Table, recipe: &Recipe, read: &[(&Row, &Trip)]) -> BTreeMap<usize, String> {
-    let own_ids = table.header.iter().find(|it| recipe.guessed && says(&it.replace('#', " id"), "trip_id"));
-    let Some(ids) = recipe.record_columns.as_ref().map(|it| &it[0]).or(own_ids) else { return BTreeMap::new() };
+    let Some(ids) = ids(table, recipe) else { return BTreeMap::new() };
     let (mut firsts, mut found) = (HashMap::new(), BTreeMap::new());
     for &(row, trip) in read {
         let id = Some(table.cell(row, ids)).filter(|it| !it.is_empty());
@@ -63,9 +85,13 @@ pub fn likely(table: &Table, recipe: &Recipe, read: &[(&Row, &Trip)]) -> BTreeMa
         for key in keys.into_iter().flatten() {
             let (first, its_trip) = *firsts.entry(key).or_insert((row.place.row, trip));
             if zoneless(its_trip) != zoneless(trip) {
-                found.insert(row.place.row, format!("it may be a copy of row {first}"));
+                found.insert(row.place.row, copy_of(first));
             }
         }
     }
     found
+}
+
+pub fn copy_of(row: usize) -> String {
+    format!("it may be a copy of row {row}")
 }

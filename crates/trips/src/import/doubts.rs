@@ -39,14 +39,20 @@ pub fn find(table: &Table, recipe: &Recipe, schema: &Schema, read: &[(&Row, &Tri
             let length = shift_length(trip, most_s).filter(|_| recipe.shift_columns.is_some()).map(String::from);
             Some((row.place.row, length.or_else(|| table.signs.get(&row.place.row).cloned())?))
         };
-        return copies::likely(table, recipe, read).into_iter().chain(read.iter().filter_map(reason)).collect();
+        let mut found = copies::likely(table, recipe, read);
+        found.extend(read.iter().filter_map(reason));
+        let records = read.iter().map(|(row, trip)| (row.place.row, *trip)).filter(|_| recipe.record_columns.is_some());
+        for [shorter, longer] in overlapping(records.filter(|it| !found.contains_key(&it.0)).collect()) {
+            found.extend(may_be_one(shorter.1, longer.1).then(|| (shorter.0, copies::copy_of(longer.0))));
+        }
+        return found;
     }
     let trips = read.iter().map(|(row, trip)| summand(row, trip)).collect();
     let sums = &sums_among(trips) | &sums_of_offers(table, recipe, schema, read.len());
     let mut found = copies::likely(table, recipe, read);
     for (row, trip) in read {
         let is_total = sums.contains(&row.place.row)
-            || row.cells.iter().any(|it| looks(it, "mentions_total") || looks(it, "total"));
+            || row.cells.texts().any(|it| looks(it, "mentions_total") || looks(it, "total"));
         let sign = table.signs.get(&row.place.row).cloned().or_else(|| unread_cell(table, recipe, row));
         found.extend(
             is_total.then_some(TOTAL).or(impossibility(trip)).or(sign.as_deref()).map(|it| (row.place.row, it.into())),
@@ -54,8 +60,14 @@ pub fn find(table: &Table, recipe: &Recipe, schema: &Schema, read: &[(&Row, &Tri
     }
     let rest = read.iter().map(|(row, trip)| (row.place.row, *trip)).filter(|it| !found.contains_key(&it.0));
     let overlapping = overlapping(rest.collect());
-    found.extend(overlapping.into_iter().map(|row| (row, "it overlaps another row".into())));
+    found.extend(overlapping.into_iter().map(|[_, (row, _)]| (row, "it overlaps another row".into())));
     found
+}
+
+/// Whether two records of one time may be of one trip. Orders are often carried together, and riders seldom.
+fn may_be_one(one: &Trip, other: &Trip) -> bool {
+    let shares_a_figure = one.base_pay_cents == other.base_pay_cents || one.distance_m == other.distance_m;
+    one.platform == other.platform && (shares_a_figure || one.service == Service::Ride)
 }
 
 /// A total may also count the rows that were not completed, or cannot be read.
@@ -90,18 +102,6 @@ fn unread_cell(table: &Table, recipe: &Recipe, row: &Row) -> Option<String> {
     cells.find(|it| !it.is_empty() && !it.starts_with('#')).map(|it| format!("it has \"{it}\" in place of a figure"))
 }
 
-/// Whether the driver says that a row in doubt is a trip, by an answer such as 4,7-9, all or none.
-pub fn is_real(recipe: &Recipe, row: usize) -> Option<bool> {
-    let has_row = |part: &str| match part {
-        "all" | "none" => Some(part == "all"),
-        _ => {
-            let (first, last) = part.split_once('-').unwrap_or((part, part));
-            Some((first.parse().ok()?..=last.parse().ok()?).contains(&row))
-        }
-    };
-    recipe.said("real_trips")?.split(',').try_fold(false, |found, part| Some(has_row(part.trim())? || found))
-}
-
 pub fn earned(trip: &Trip) -> i64 {
     (trip.base_pay_cents + trip.tip_cents + trip.bonus_cents).into()
 }
@@ -124,16 +124,17 @@ fn shift_length(trip: &Trip, shift_s: u32) -> Option<&'static str> {
     (trip.duration_s >= shift_s).then_some("it is as long as a shift")
 }
 
-/// The longer of each two rows that share over half of the shorter's time.
-fn overlapping(mut rows: Vec<(usize, &Trip)>) -> Vec<usize> {
+/// Each two rows that share over half of the shorter's time, with that one first.
+fn overlapping(mut rows: Vec<(usize, &Trip)>) -> Vec<[(usize, &Trip); 2]> {
     let (start, end) = (|trip| span(trip).0, |trip| span(trip).1);
     rows.sort_by_key(|it| start(it.1));
     let Some(mut last) = rows.first().copied() else { return Vec::new() };
     let mut found = Vec::new();
     for next in rows {
         let (shorter, longer) = if next.1.duration_s < last.1.duration_s { (next, last) } else { (last, next) };
-        if next.1 != last.1 && 2 * (end(last.1).min(end(next.1)) - start(next.1)) > shorter.1.duration_s.into() {
-            found.push(longer.0);
+        let overlaps = 2 * (end(last.1).min(end(next.1)) - start(next.1)) > shorter.1.duration_s.into();
+        if overlaps && copies::zoneless(next.1) != copies::zoneless(last.1) {
+            found.push([shorter, longer]);
             last = shorter;
         } else if end(next.1) > end(last.1) {
             last = next;

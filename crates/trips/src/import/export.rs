@@ -1,26 +1,19 @@
-//! The files that a driver gives, as one table.
+//! A table of trips, and what is open about it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::amount::{either_length, units_of};
+use super::amount::either_length;
 use super::guess::either_date;
-use super::uber;
 use super::uber_payments::Sums;
-use super::unpacking::Unpacked;
-use super::{
-    ImportError, Place, Question, Recipe, Skipped, Source, Table, dates, layout, marks, nights, ranges, remarks,
-    services, swapped_dates, twelve_hours, unused, zones,
-};
+use super::{Place, Question, Recipe, Skipped, Source, Table, nights, services, swapped_dates, twelve_hours, unused};
 use crate::text::words::is_completed;
 
-/// A file's name, and what it holds.
-pub type File = (String, Vec<u8>);
-
 /// What an app or a driver wrote, ready to be read.
+#[derive(Clone)]
 pub struct Export {
     /// A row for each trip.
     pub table: Table,
-    /// As much as can be told of how to read it. The driver may have to add to it.
+    /// How to read it, as far as it and the driver have told.
     pub recipe: Recipe,
     /// Rows that did not get as far as the table.
     pub(super) skipped: Vec<Skipped>,
@@ -28,20 +21,8 @@ pub struct Export {
     pub(super) payments: Option<(Sums, Vec<Sums>)>,
     /// What is behind each row, if the table was joined from others.
     pub(super) spans: Option<Vec<Span>>,
-    /// The recipe before the driver has said anything.
+    /// The recipe without what the driver has said.
     pub(super) untold: Recipe,
-    pub(super) original: Original,
-}
-
-/// The table as it was opened, once an answer may have rewritten its cells.
-#[derive(Default)]
-pub(super) struct Original(pub Option<Table>);
-
-impl Original {
-    fn keep<'a>(&mut self, table: &'a mut Table) -> &'a mut Table {
-        self.0.get_or_insert_with(|| table.clone());
-        table
-    }
 }
 
 /// Something that can be read in two ways, with a cell that shows it.
@@ -62,6 +43,7 @@ pub enum Ambiguity<'a> {
 }
 
 /// The rides or deliveries that make one row.
+#[derive(Clone)]
 pub(super) struct Span {
     /// From its start to its end, which may be more than it was worked on.
     pub seconds: u32,
@@ -71,129 +53,15 @@ pub(super) struct Span {
 }
 
 impl Export {
-    /// Takes one table, or Uber's zip, or the files from inside it.
-    pub fn open(given: Vec<File>) -> Result<Self, ImportError> {
-        Self::open_sheet(given, None)
-    }
-
-    /// The same, where a workbook may have several sheets.
-    pub fn open_sheet(given: Vec<File>, sheet: Option<&str>) -> Result<Self, ImportError> {
-        let mut unpacked = Unpacked::default();
-        given.into_iter().try_for_each(|file| unpacked.take(file, sheet))?;
-        let mut tables =
-            unpacked.texts.iter().map(|it| Table::parse(&it.name, &it.text)).collect::<Result<Vec<_>, _>>()?;
-        // A driver may have added their pay to Uber's list of trips.
-        let is_list = matches!(&tables[..], [only] if uber::is_list(only)) && !unpacked.texts[0].was_zipped;
-        if !is_list && tables.iter().any(uber::is_ubers) {
-            let other = unpacked.texts.iter().zip(&tables).find(|(it, table)| !it.was_zipped && !uber::is_ubers(table));
-            return other.map_or_else(|| uber::join(&tables), |(it, _)| Err(ImportError::NotUbers(it.name.clone())));
-        }
-        if tables.len() + unpacked.unread > 1 {
-            return Err(ImportError::Several);
-        }
-        if unpacked.unread > 0 {
-            return Err(ImportError::OtherZip);
-        }
-        let mut table = tables.pop().filter(|table| !table.rows.is_empty()).ok_or(ImportError::NoTable)?;
-        let mut recipe = Recipe::of(&table);
-        if recipe.guessed {
-            recipe = tidy(&mut table, recipe);
-        }
-        if is_list {
-            uber::fit_list(&table, &mut recipe);
-        }
-        remarks::heed(&mut table)?;
-        marks::note(&mut table, &unpacked.marks);
-        let skipped = table.skipped().collect();
-        Ok(Self {
-            untold: recipe.clone(),
-            recipe,
-            table,
-            skipped,
-            payments: None,
-            spans: None,
-            original: Original::default(),
-        })
-    }
-
-    /// Adds what the driver says of a field to the recipe: its column, its value, its unit or its zone.
-    pub fn tell(&mut self, field: String, said: Source) -> Result<(), ImportError> {
-        if let Some(column) = &said.column {
-            self.table.find(column).ok_or_else(|| ImportError::MissingColumn(column.clone()))?;
-            self.recipe.free(column, Some(&field));
-            if self.recipe.guessed && (field == "started_at" || field == "started_on") {
-                dates::complete(self.original.keep(&mut self.table), column);
-            }
-            if self.recipe.guessed && field == "started_at" {
-                split_ranges(self.original.keep(&mut self.table), &mut self.recipe, column);
-            }
-        }
-        if field == "started_on" && said.value.is_some() {
-            dates::take_back(self.original.keep(&mut self.table));
-        }
-        let is_remapped =
-            said.column.is_some() && matches!(&*field, "started_at" | "started_on" | "ended_at" | "platform" | "city");
-        let mapped = said.column.map(|column| Source::of(&self.table, &field, &column));
-        // What an empty status means depends on its column.
-        let is_status = field == "status";
-        let usual = Recipe::usual_value(&field).filter(|_| self.recipe.guessed);
-        let source = self.recipe.fields.entry(field.clone()).or_default();
-        if let Some(mapped) = mapped {
-            let Source { value, zone, zone_column, .. } = std::mem::take(source);
-            let zone = if zone_column.is_some() { zone } else { mapped.zone.clone() };
-            let value = value.filter(|_| !is_status).or(usual);
-            *source = Source { value, zone, zone_column, is_told: true, ..mapped };
-        }
-        source.value = said.value.or(source.value.take());
-        source.by_app.extend(said.by_app);
-        source.unit = said.unit.or(source.unit.take());
-        source.zone = said.zone.or(source.zone.take());
-        said.plus.into_iter().try_for_each(|part| self.add(&field, part))?;
-        self.recipe.settle_end(&self.table);
-        if is_remapped && self.recipe.guessed {
-            dates::carry_down(self.original.keep(&mut self.table), &self.recipe);
-            dates::carry_names_down(&mut self.table, &self.recipe);
-        }
-        Ok(())
-    }
-
-    /// Reads a cell as the driver now gives it. A table that was joined from others has none of theirs.
-    pub fn correct(&mut self, row: usize, column: &str, text: &str) -> Result<(), ImportError> {
-        let at = self
-            .table
-            .find(column)
-            .filter(|_| self.spans.is_none())
-            .ok_or_else(|| ImportError::MissingColumn(column.into()))?;
-        self.original.keep(&mut self.table).set(row, at, text.trim().into()).ok_or(ImportError::MissingRow(row))
-    }
-
-    fn add(&mut self, field: &str, said: Source) -> Result<(), ImportError> {
-        let column = said.column.unwrap_or_default();
-        self.table.find(&column).ok_or_else(|| ImportError::MissingColumn(column.clone()))?;
-        if units_of(field).is_empty() || field == "surge_pct" {
-            return Err(ImportError::NoSum(field.into()));
-        }
-        self.recipe.free(&column, None);
-        // Time is added to a trip's length however that is known, and an end is not asked to give way to it.
-        let field = if field == "duration_s" && self.recipe.column("ended_at").is_some() { "added_s" } else { field };
-        let part = Source::of(&self.table, field, &column);
-        let unit = said.unit.or(part.unit.clone());
-        self.recipe.add(field, Source { unit, is_subtracted: said.is_subtracted, is_told: true, ..part });
-        Ok(())
-    }
-
-    /// Leaves a column unread, on the driver's word.
-    pub fn ignore(&mut self, column: &str) -> Result<(), ImportError> {
-        self.table.find(column).ok_or_else(|| ImportError::MissingColumn(column.into()))?;
-        self.recipe.free(column, None);
-        self.recipe.ignored.push(column.into());
-        self.recipe.settle_end(&self.table);
-        Ok(())
+    pub(super) fn new(table: Table, recipe: Recipe) -> Self {
+        Self { untold: recipe.clone(), recipe, table, skipped: Vec::new(), payments: None, spans: None }
     }
 
     /// The columns that nothing reads, but for those that the driver has said to ignore.
     pub fn unused(&self) -> Vec<&String> {
-        unused::unused(&self.table, &self.recipe)
+        let mut columns = unused::unused(&self.table, &self.recipe);
+        columns.retain(|it| self.table.find(it).is_none_or(|at| !self.table.date_parts.contains(&at)));
+        columns
     }
 
     /// Those of them that could change a trip.
@@ -239,30 +107,4 @@ impl Export {
         let words = BTreeSet::from_iter(self.table.rows.iter().map(|row| self.table.cell(row, column)));
         words.into_iter().map(|word| (word, meaning(word))).collect()
     }
-}
-
-/// Brings a driver's table to one shape by a first guess at its columns, and guesses again.
-fn tidy(table: &mut Table, mut first: Recipe) -> Recipe {
-    let dated = first.column("started_on").or(first.column(first.timed()));
-    if zones::take_from_cells(table) | dated.is_some_and(|it| dates::complete(table, it)) {
-        first = Recipe::of(table);
-    }
-    dates::carry_down(table, &first);
-    layout::sort_rows(table, &first);
-    let mut recipe = Recipe::of(table);
-    if let Some(column) = recipe.column("started_at").map(String::from)
-        && split_ranges(table, &mut recipe, &column)
-    {
-        recipe.fields.insert("started_at".into(), Source::of(table, "started_at", &column));
-    }
-    recipe.settle_end(table);
-    dates::carry_names_down(table, &recipe);
-    recipe
-}
-
-/// Whether a column of starts had ends in it too. They are the trips' ends, unless another column gives those.
-fn split_ranges(table: &mut Table, recipe: &mut Recipe, column: &str) -> bool {
-    let Some(ends) = ranges::split(table, column) else { return false };
-    recipe.fields.entry("ended_at".into()).or_insert_with(|| Source::of(table, "ended_at", &ends));
-    true
 }

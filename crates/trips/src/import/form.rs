@@ -2,37 +2,48 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
-use ledgerline_query::{Schema, Service, Traits, Trip};
-use serde::{Deserialize, Serialize};
+use ledgerline_query::{Schema, Service, Trip};
+use serde::Serialize;
 
 use super::amount::{either_length, units_of};
 use super::guess::either_date;
 use super::left_out::BLANK;
 use super::reading::Reading;
 use super::row::RowReader;
+use super::table::Row;
 use super::{
-    Ambiguity, Doubt, Export, ImportError, Imported, Payments, Question, Recipe, Skipped, Source, Table, inert, oddity,
-    services, unsaid, zones,
+    Ambiguity, Doubt, Export, ImportError, Imported, Opened, Payments, Proposal, Question, Read, Recipe, Said, Skipped,
+    Source, Table, inert, oddity, services, unsaid, zones,
 };
 use crate::text::clock::Order;
 use crate::text::words::{is_undone, looks, most};
 
-/// All that a driver has said of an export. It has no guesses in it.
-#[derive(Clone, Debug, Default, Deserialize)]
-#[serde(default)]
-pub struct Said {
-    /// The columns to leave unread.
-    pub ignored: Vec<String>,
-    /// The fields whose guessed columns are wrong.
-    pub cleared: Vec<String>,
-    /// As for [`Export::tell`].
-    pub fields: BTreeMap<String, Source>,
-    /// As in a [`Recipe`].
-    pub renames: BTreeMap<String, String>,
-    /// As for [`Export::correct`]. They hold for this file alone.
-    pub corrections: Vec<(usize, String, String)>,
-    /// The time zone to take if one is needed, and neither the driver nor the city of their notes gives it.
-    pub usual_zone: Option<String>,
+/// An export that is read again with each answer.
+pub struct Sitting {
+    opened: Opened,
+    /// By the last answers that it could be read by.
+    export: Export,
+}
+
+impl Sitting {
+    /// Refuses what no answer would make readable.
+    pub fn new(opened: Opened) -> Result<Self, ImportError> {
+        Ok(Self { export: opened.clone().hear(&Said::default())?, opened })
+    }
+
+    /// The names of the columns.
+    pub fn header(&self) -> &[String] {
+        self.export.table.header()
+    }
+
+    /// Takes this in place of all that was said before. `now_s` is the Unix time.
+    pub fn form(&mut self, said: &Said, schema: &Schema, now_s: i64) -> Form<'_> {
+        let heard = self.opened.clone().hear(said).map(|export| {
+            self.export = export;
+            offer_zone(&mut self.export, said)
+        });
+        Form::of(&self.export, heard, schema, now_s)
+    }
 }
 
 /// How an export reads, on what has been said so far.
@@ -63,6 +74,8 @@ pub struct Form<'a> {
     statuses: Vec<(&'a str, Option<bool>)>,
     /// The names that the cooperative does not list, each with its field.
     strangers: Vec<(&'a str, &'static str)>,
+    /// The open questions about values that their rows do not state. They are to be answered in turn.
+    proposals: Vec<Proposal>,
     doubts: Vec<Doubt>,
     skipped: Vec<Skipped>,
     /// The rows that the driver has yet to agree to leave out.
@@ -76,20 +89,12 @@ pub struct Form<'a> {
     /// A few rows of a driver's own table, each with the index of its trip.
     samples: Vec<(usize, usize)>,
     /// The cells of those rows, and of those that are in doubt or lost, unless the table was joined from others.
-    cells: BTreeMap<usize, &'a [String]>,
+    cells: BTreeMap<usize, Vec<&'a str>>,
     /// The trips that should be looked at again, by their index, each with the reason.
     oddities: Vec<(usize, &'static str)>,
     payments: Option<Payments>,
     /// The seconds that stacked trips would have counted twice.
     shared_s: u64,
-}
-
-#[derive(Serialize)]
-struct Read {
-    #[serde(flatten)]
-    trip: Trip,
-    #[serde(flatten)]
-    traits: Option<Traits>,
 }
 
 /// How a column's numbers or dates may be read.
@@ -103,43 +108,21 @@ struct Units<'a> {
     choices: Vec<&'static str>,
 }
 
-impl Export {
-    /// Takes this in place of all that was said before. Returns whether the time zone is one that the driver has given, or is to check.
-    fn hear(&mut self, said: Said) -> Result<bool, ImportError> {
-        let mut is_zone_offered = said.fields.values().any(|it| it.zone.is_some());
-        self.recipe = self.untold.clone();
-        if let Some(table) = self.original.0.take() {
-            self.table = table;
-        }
-        self.recipe.renames = said.renames;
-        said.ignored.iter().try_for_each(|column| self.ignore(column))?;
-        for field in said.cleared {
-            match Recipe::usual_value(&field) {
-                None => self.recipe.fields.remove(&field),
-                value => self.recipe.fields.insert(field, Source { value, ..Source::default() }),
-            };
-        }
-        said.fields.into_iter().try_for_each(|(field, source)| self.tell(field, source))?;
-        said.corrections.iter().try_for_each(|(row, column, text)| self.correct(*row, column, text))?;
-        self.recipe = self.recipe.implied(&self.table);
-        let is_foreign = zones::are_foreign(&self.table, &self.recipe);
-        let of_cities = zones::of_cities(&self.table, &self.recipe).filter(|it| self.recipe.guessed && it.len() == 1);
-        let of_city = of_cities.and_then(|it| it.first().map(|&zone| zone.into()));
-        if let Some(start) = self.recipe.fields.get_mut("started_at")
-            && (is_foreign || start.zone.as_deref() == Some(""))
-        {
-            start.zone = of_city.or(said.usual_zone).or(start.zone.take());
-            is_zone_offered = true;
-        }
-        Ok(is_zone_offered)
-    }
+/// Returns whether the time zone is one that the driver has given, or is to check.
+fn offer_zone(Export { table, recipe, .. }: &mut Export, said: &Said) -> bool {
+    *recipe = recipe.implied(table);
+    let is_foreign = zones::are_foreign(table, recipe);
+    let of_cities = zones::of_cities(table, recipe).filter(|it| recipe.guessed && it.len() == 1);
+    let of_city = of_cities.and_then(|it| it.first().map(|&zone| zone.into()));
+    let open = recipe.fields.get_mut("started_at").filter(|it| is_foreign || it.zone.as_deref() == Some(""));
+    let Some(start) = open else { return said.fields.values().any(|it| it.zone.is_some()) };
+    start.zone = of_city.or(said.usual_zone.clone()).or(start.zone.take());
+    start.is_zone_told = true;
+    true
 }
 
 impl<'a> Form<'a> {
-    /// `now_s` is the Unix time.
-    pub fn of(export: &'a mut Export, said: Said, schema: &Schema, now_s: i64) -> Self {
-        let heard = export.hear(said);
-        let export = &*export;
+    fn of(export: &'a Export, heard: Result<bool, ImportError>, schema: &Schema, now_s: i64) -> Self {
         let Export { table, recipe, spans, .. } = export;
         let sampled = |column: &'a String| (column.as_str(), table.filled(column).first().copied().unwrap_or_default());
         let needed = recipe.fields.iter().filter(|(field, _)| !recipe.is_outranked(table, field));
@@ -166,21 +149,20 @@ impl<'a> Form<'a> {
             lost.chain(form.doubts.iter().map(|it| it.row)).chain(form.samples.iter().map(|it| it.0)),
         );
         let rows = table.rows.iter().filter(|row| spans.is_none() && shown.contains(&row.place.row));
-        form.cells = rows.map(|row| (row.place.row, &row.cells[..])).collect();
+        let width = |row: &Row| row.cells.width().max(table.header.len());
+        form.cells = rows.map(|row| (row.place.row, (0..width(row)).map(|at| row.cells.get(at)).collect())).collect();
         form
     }
 
-    fn take(&mut self, export: &'a Export, schema: &Schema, mut reading: Reading, now_s: i64) {
-        let verdict = reading.vet();
-        let Imported { trips, places, origin, mut skipped, doubts, payments, shared_s, .. } = reading.imported;
-        self.strangers = strangers(export, schema, &skipped);
+    fn take(&mut self, export: &'a Export, schema: &Schema, reading: Reading, now_s: i64) {
+        self.strangers = strangers(export, schema, reading.skipped());
         // A template's unused rows are nothing to the driver.
-        skipped.retain(|it| it.reason != BLANK);
-        self.skipped = skipped;
-        self.doubts = doubts;
-        if let Err(why) = verdict {
-            return self.stop(export, why);
-        }
+        self.skipped = reading.skipped().iter().filter(|it| it.reason != BLANK).cloned().collect();
+        self.doubts = reading.doubts().to_vec();
+        let Imported { trips, places, origin, payments, shared_s, .. } = match reading.vet() {
+            Ok(imported) => imported,
+            Err(why) => return self.stop(export, why),
+        };
         self.oddities = trips.iter().enumerate().filter_map(|(at, trip)| Some((at, oddity(trip, now_s)?))).collect();
         if export.recipe.guessed {
             self.samples = samples(&trips).into_iter().map(|at| (places[at][0].row, at)).collect();
@@ -202,6 +184,7 @@ impl<'a> Form<'a> {
             }
             ImportError::Unused(questions) => self.questions = questions,
             ImportError::Doubts(_) => self.lacks.push("real_trips"),
+            ImportError::Proposals(proposals) => self.proposals = proposals,
             ImportError::LeftOut(lost) => self.lost = lost,
             why => {
                 let is_deniable = matches!(why, ImportError::MayBeShifts) && !recipe.has("rows_are_trips");

@@ -23,10 +23,22 @@ const LOCAL_OFFSETS: RangeInclusive<i64> = -600..=-240;
 static YEAR_LAST: LazyLock<Regex> = LazyLock::new(|| pattern(r"^(\d\d?)[/.-](\d\d?)[/.-]"));
 static SHORT_YEAR_FIRST: LazyLock<Regex> = LazyLock::new(|| pattern(r"^[1-9]\d[/.-]\d\d?[/.-]\d\d?(\D|$)"));
 
+/// Each field's patterns, with the names of its units in them.
+static FIELDS: LazyLock<Vec<(String, Vec<Regex>)>> = LazyLock::new(|| {
+    let compiled = |(field, patterns): &(String, Vec<String>)| {
+        let mut units = Vec::from_iter(units_of(field).iter().flat_map(|unit| &unit.words).map(String::as_str));
+        if field.ends_with("_cents") {
+            units.extend([r"us|\$", &HEADINGS.other_money]);
+        }
+        (field.clone(), patterns.iter().map(|it| pattern(&it.replace("{unit}", &units.join("|")))).collect())
+    };
+    HEADINGS.fields.iter().map(compiled).collect()
+});
+
 /// Adds to a recipe each column whose heading leaves no doubt. A field that is in doubt is left for the driver to give.
 pub fn guess(table: &Table, mut recipe: Recipe) -> Recipe {
     let mut free: Vec<_> = table.header.iter().collect();
-    for (field, patterns) in &HEADINGS.fields {
+    for (field, patterns) in FIELDS.iter() {
         let by_pattern = Vec::from_iter(patterns.iter().map(|it| fitting(table, field, it, &free)));
         if field == "started_at" {
             recipe.other_starts = by_pattern.concat();
@@ -105,12 +117,7 @@ pub(super) fn currency_checks(table: &Table, is_notes: bool) -> Vec<Check> {
 }
 
 /// The columns that fit one of a field's patterns. One in another currency gives way to any that is not.
-fn fitting(table: &Table, field: &str, text: &str, headings: &[&String]) -> Vec<String> {
-    let mut units = Vec::from_iter(units_of(field).iter().flat_map(|unit| &unit.words).map(String::as_str));
-    if field.ends_with("_cents") {
-        units.extend([r"us|\$", &HEADINGS.other_money]);
-    }
-    let fits = pattern(&text.replace("{unit}", &units.join("|")));
+fn fitting(table: &Table, field: &str, fits: &Regex, headings: &[&String]) -> Vec<String> {
     let fitting = headings.iter().copied().filter(|it| fits.is_match(&words(it)) && could_give(table, field, it));
     let (foreign, others): (Vec<_>, Vec<_>) = fitting.cloned().partition(|it| names_other_money(it));
     if others.is_empty() && field != "total_cents" { foreign } else { others }

@@ -64,7 +64,7 @@ pub fn is_inert(heading: &str, cells: &[&str], rows: usize) -> bool {
     let different = HashSet::<&str>::from_iter(cells.iter().copied());
     let all_fit = |fits: &Regex| different.iter().all(|it| fits.is_match(&it.to_lowercase()));
     let is_of = |kind: &Kind<Regex>| match &kind.cells {
-        Some(fits) => all_fit(fits),
+        Some(fits) => all_fit(fits) && !different.iter().any(|it| looks(it, "remark")),
         None => 2 * cells.len() > rows && different.len() >= kind.fewest && different.iter().all(|it| is_name(it)),
     };
     let may_be_figure = || ["money", "total", "length", "harmless"].iter().any(|it| says(heading, it));
@@ -77,7 +77,7 @@ pub fn is_inert(heading: &str, cells: &[&str], rows: usize) -> bool {
 fn is_name(cell: &str) -> bool {
     let has_unit = |field| own_parts(cell, field, None).is_some_and(|it| unit_called(field, &it[0].1).is_some());
     (cell.contains(char::is_alphabetic) || cell.len() > 2 && cell.bytes().all(|it| it.is_ascii_digit()))
-        && !["mark", "yes", "no", "dollars"].iter().any(|it| looks(cell, it))
+        && !["mark", "remark", "yes", "no", "dollars"].iter().any(|it| looks(cell, it))
         && !["duration_s", "distance_m"].into_iter().any(has_unit)
         && time_of_day(cell).is_none()
         && usual_name("status", cell).is_none_or(|_| cell == "OK")

@@ -33,16 +33,16 @@ pub fn sort_rows(table: &mut Table, recipe: &Recipe) {
             table.rows.push(row);
         } else if let Some(text) = line.caption() {
             caption = Some(format!("it is under the line \"{text}\""));
-            table.blanks.push(row.place.row);
             table.remarks.push((row.place.row, text));
+            table.blanks.push(row);
         } else if line.is_total(&above, figures) {
             table.totals.push(row);
         } else if line.is_blank() {
-            table.blanks.push(row.place.row);
+            table.blanks.push(row);
         } else {
             let sign = table.check_width(&row).err().filter(|_| gapped.contains(&row.place.row)).or(caption.clone());
             table.signs.extend(sign.map(|it| (row.place.row, it)));
-            row.cells.resize(row.cells.len().max(table.header.len()), String::new());
+            row.is_padded = true;
             table.rows.push(row);
             above.push(figures);
         }
@@ -53,26 +53,26 @@ pub fn sort_rows(table: &mut Table, recipe: &Recipe) {
 /// The short rows that may lack a cell in the middle. Many writers leave off the empty cells at a row's end, but then they
 /// do so in several rows, whose cells look like those above and below them.
 fn gapped_rows(table: &Table) -> HashSet<usize> {
-    let is_short = |row: &&Row| row.cells.len() < table.header.len();
-    let (short, full): (Vec<_>, Vec<_>) = table.rows.iter().filter(|it| it.cells.len() > 1).partition(is_short);
+    let is_short = |row: &&Row| row.cells.width() < table.header.len();
+    let (short, full): (Vec<_>, Vec<_>) = table.rows.iter().filter(|it| it.cells.width() > 1).partition(is_short);
     let shapes = |row: &Row| {
         let shape = |at: usize, cell: &str| {
             let is_stray_amount =
                 looks(cell, "cents") && !table.header.get(at).is_none_or(|it| says(it, "money") || says(it, "total"));
             ([':', '/', '$'].map(|it| cell.contains(it)), is_stray_amount)
         };
-        let figures = row.cells.iter().enumerate().filter(|(_, it)| it.contains(|it: char| it.is_ascii_digit()));
+        let figures = row.cells.filled().filter(|(_, it)| it.contains(|it: char| it.is_ascii_digit()));
         Vec::from_iter(figures.map(|(at, cell)| (at, shape(at, cell))))
     };
     let usual = HashSet::<_>::from_iter(full.iter().take_while(|_| !short.is_empty()).flat_map(|row| shapes(row)));
     let columns = HashSet::<_>::from_iter(usual.iter().map(|it| it.0));
-    let keeps_empty_ends = full.iter().any(|row| row.cells.last().is_some_and(String::is_empty));
+    let keeps_empty_ends = full.iter().any(|row| row.cells.get(row.cells.width() - 1).is_empty());
     let is_habit = short.len() > 1 && !keeps_empty_ends;
     // A spreadsheet drops a last zero.
     let is_usual =
         |&(at, (signs, has_cents)): &_| [has_cents, true].iter().any(|&it| usual.contains(&(at, (signs, it))));
     let fits = |row: &Row| is_habit && shapes(row).iter().all(|it| is_usual(it) || !columns.contains(&it.0));
-    let lone = table.rows.iter().filter(|it| it.cells.len() <= 1).filter(is_short);
+    let lone = table.rows.iter().filter(|it| it.cells.width() <= 1).filter(is_short);
     short.iter().copied().filter(|row| !fits(row)).chain(lone).map(|row| row.place.row).collect()
 }
 
@@ -92,12 +92,12 @@ impl Above {
         self.sums.push(std::array::from_fn(|at| before[at] + figures[at]));
     }
 
-    /// Whether the last few add up to each figure that is given. The pay of one row alone shows nothing.
-    fn come_to(&self, figures: Figures) -> bool {
+    /// Whether the last few, and at least so many, add up to each figure that is given. The pay of one row alone shows nothing.
+    fn come_to(&self, figures: Figures, fewest: usize) -> bool {
         let end = self.sums.len() - 1;
         let given = || (0..SUMMED.len()).filter(|&at| figures[at] != 0);
         let firsts = self.by_pay.get(&(self.sums[end][0] - figures[0])).filter(|_| figures[0] != 0);
-        firsts.into_iter().flatten().any(|&first| {
+        firsts.into_iter().flatten().filter(|&first| end - first >= fewest).any(|&first| {
             let rows = (end - first) as i128;
             // Each was rounded by itself.
             let adds_up = |at: usize| (self.sums[end][at] - self.sums[first][at] - figures[at]).abs() <= rows;
@@ -127,7 +127,7 @@ impl Line<'_> {
     fn times(&self) -> usize {
         let length = self.cell("duration_s");
         let earliest = i64::from(!looks(length, "something") || time_of_day(length) == Some(0));
-        self.row.cells.iter().filter(|it| time_of_day(it) >= Some(earliest)).count()
+        self.row.cells.texts().filter(|it| time_of_day(it) >= Some(earliest)).count()
     }
 
     /// Whether nothing says when it began. A start may be midnight.
@@ -135,13 +135,13 @@ impl Line<'_> {
         let is_time = |cell: &str| time_of_day(cell).is_some();
         let has_both = ["started_on", self.recipe.timed()].iter().all(|it| self.recipe.column(it).is_some());
         let lengths = usize::from(has_both && is_time(self.cell("duration_s")));
-        self.row.cells.iter().filter(|it| is_time(it)).count() == lengths
+        self.row.cells.texts().filter(|it| is_time(it)).count() == lengths
     }
 
     /// The word alone settles nothing, since a store may have it in its name.
     fn is_called_total(&self) -> bool {
         let says_so = |cell: &str| looks(cell, "mentions_total");
-        self.row.cells.iter().any(|it| says_so(it))
+        self.row.cells.texts().any(says_so)
             && (self.is_undated() || says_so(self.cell("started_at")) || says_so(self.cell("started_on")))
     }
 
@@ -149,32 +149,43 @@ impl Line<'_> {
     fn is_total(&self, above: &Above, figures: Figures) -> bool {
         let [pay, tip, bonus, metres, seconds] = figures;
         let adds_up = || {
-            metres != 0 && above.come_to([pay, tip, bonus, metres, 0])
-                || seconds != 0 && above.come_to([pay, tip, bonus, 0, seconds])
+            metres != 0 && above.come_to([pay, tip, bonus, metres, 0], 1)
+                || seconds != 0 && above.come_to([pay, tip, bonus, 0, seconds], 1)
         };
+        // A second order may have no time, and pay what one or two others did.
+        let fewest = if metres != 0 || seconds != 0 { 2 } else { 3 };
         self.is_called_total()
-            || above.come_to(figures) && self.is_undated()
-            || adds_up() && self.row.cells.iter().any(|it| looks(it, "total"))
+            || above.come_to(figures, fewest) && self.is_undated() && !self.names_anything()
+            || adds_up() && self.row.cells.texts().any(|it| looks(it, "total"))
+    }
+
+    /// Whether it has words in a column that is not read, as an order has its store.
+    fn names_anything(&self) -> bool {
+        let read = || self.recipe.fields.values().flat_map(|it| it.columns()).filter_map(|it| self.table.find(it));
+        let has_names = |at: usize| self.table.rows.last().is_some_and(|row| looks(row.cells.get(at), "worded"));
+        self.row.cells.filled().any(|(at, cell)| looks(cell, "worded") && has_names(at) && read().all(|it| it != at))
     }
 
     fn is_blank(&self) -> bool {
-        let has_no_amount = || !self.row.cells.iter().skip(1).any(|it| looks(it, "something") && is_amount(it));
+        let has_no_amount =
+            || !self.row.cells.filled().any(|(at, it)| at > 0 && looks(it, "something") && is_amount(it));
         let is_unpaid =
             if self.recipe.column("base_pay_cents").is_some() { self.lacks(&MONEY) } else { has_no_amount() };
         // A row of another width may have its figures in the wrong cells.
-        let is_aligned = self.row.cells.len() == self.table.header.len();
+        let is_aligned = self.row.cells.width() == self.table.header.len();
         let has_only_start = || self.times() == 1 && has_no_amount() && self.lacks(&["ended_at", "duration_s"]);
         is_unpaid && (self.times() == 0 || is_aligned && has_only_start())
     }
 
     /// Whether it may be a trip whose cells are parted in some other way.
     fn is_unsplit(&self) -> bool {
-        matches!(&self.row.cells[..], [only] if only.contains(':') && looks(only, "many_figures"))
+        let only = self.row.cells.get(0);
+        self.row.cells.width() == 1 && only.contains(':') && looks(only, "many_figures")
     }
 
     /// Its text, if that is all words, or if it is no trip and has words where a trip has figures.
     fn caption(&self) -> Option<String> {
-        let filled = Vec::from_iter(self.row.cells.iter().map(String::as_str).filter(|it| !it.is_empty()));
+        let filled = Vec::from_iter(self.row.cells.texts());
         let is_time = |cell: &&str| looks(&respelt(cell), "date") || time_of_day(cell).is_some();
         // An amount is far quicker to tell than a time, and nearly every row has one.
         let has_figures =

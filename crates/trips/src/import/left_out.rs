@@ -5,8 +5,6 @@ use super::{Export, Imported, Skipped};
 
 pub const NOT_COMPLETED: &str = "the trip was not completed";
 pub const REPEATED: &str = "it repeats another row";
-pub const TWIN: &str = "it has the time and the figures of another row, so they would count once. \
-     If both are orders, make one row of them";
 pub const TOTALS: &str = "it is a row of totals";
 pub const ABOVE: &str = "it is above the headings";
 pub const BLANK: &str = "it holds no trip";

@@ -21,7 +21,7 @@ pub struct Mark {
 }
 
 /// All that a sheet shows beside its text. Rows count from 1, and columns from 0.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Marks {
     pub cells: HashMap<(usize, usize), Mark>,
     pub hidden: BTreeSet<usize>,
@@ -38,7 +38,7 @@ pub fn note(table: &mut Table, marks: &Marks) {
     let mark = |row: &Row, at| marks.cells.get(&(row.place.row, at)).copied();
     // A column that is all in one colour says nothing of any row.
     let tells_apart = |&at: &usize| {
-        let has_text = |row: &Row| row.cells.get(at).is_some_and(|it| !it.is_empty());
+        let has_text = |row: &Row| !row.cells.get(at).is_empty();
         let is_blank = !table.rows.iter().any(has_text);
         let seen =
             BTreeSet::from_iter(table.rows.iter().filter(|row| is_blank || has_text(row)).map(|row| mark(row, at)));

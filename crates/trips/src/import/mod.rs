@@ -1,9 +1,20 @@
 //! One driver's export from an app, turned into trips by a [`Recipe`]. A row that cannot be used is set aside with the
 //! reason, since an export always has some.
 //!
+//! Nothing is saved on a guess:
+//!
+//! 1. Every cell is used, or agrees with what is used, or cannot change a trip, or is put to the driver. `unused` and `agreeing`
+//!    see to that for columns, and `strays` and `left_out` for rows.
+//! 2. What the driver has [`Said`] is heard before anything is made of the file. A value that its row does not state needs their `consent`.
+//! 3. The checks come last: only `Reading::vet` gives out trips, and it changes none.
+//!
 //! The driver's page runs this too, as WebAssembly, through a [`Form`]. It translates each message by its template.
 
+mod agreeing;
 mod amount;
+mod carrying;
+mod cells;
+mod consent;
 mod copies;
 mod dates;
 mod doubts;
@@ -15,6 +26,7 @@ mod layout;
 mod left_out;
 mod marks;
 mod nights;
+mod opened;
 mod plausible;
 mod ranges;
 mod reading;
@@ -22,9 +34,12 @@ mod recipe;
 mod remarks;
 mod rereadings;
 mod row;
+mod said;
 mod services;
+mod shaping;
 mod source;
 mod stacks;
+mod strays;
 mod sums;
 mod swapped_dates;
 mod table;
@@ -42,15 +57,18 @@ mod workbook;
 mod workbook_xml;
 mod zones;
 
-use ledgerline_query::{Origin, Schema, Trip};
+use ledgerline_query::{Origin, Schema, Traits, Trip};
 use serde::Serialize;
 
+pub use self::consent::{Change, Proposal};
 pub use self::doubts::Doubt;
-pub use self::export::{Ambiguity, Export, File};
-pub use self::form::{Form, Said};
+pub use self::export::{Ambiguity, Export};
+pub use self::form::{Form, Sitting};
+pub use self::opened::{File, Opened};
 pub use self::plausible::oddity;
 use self::reading::Reading;
 pub use self::recipe::Recipe;
+pub use self::said::Said;
 pub use self::source::Source;
 pub use self::table::{Place, Table};
 pub use self::totals::dollars;
@@ -147,6 +165,8 @@ pub enum ImportError {
     MayBeShifts,
     #[error("it is not known whether some rows are trips, such as row {}: {}", .0[0].row, .0[0].reason)]
     Doubts(Vec<Doubt>),
+    #[error("some rows need your word, such as row {}", .0[0].rows[0].row)]
+    Proposals(Vec<Proposal>),
     #[error("{} of its rows would be left out, and the rest may misstate your pay", .0.len())]
     LeftOut(Vec<Skipped>),
 }
@@ -175,6 +195,16 @@ pub struct Imported {
     pub payments: Option<Payments>,
 }
 
+/// A trip, with all that its tag is made of.
+#[derive(Clone, Debug, Serialize)]
+pub struct Read {
+    /// As it is stored.
+    #[serde(flatten)]
+    pub trip: Trip,
+    #[serde(flatten)]
+    traits: Option<Traits>,
+}
+
 /// How the trips square with the export's own payments.
 #[derive(Debug, Serialize)]
 pub struct Payments {
@@ -192,7 +222,7 @@ pub struct Skipped {
     pub place: Place,
     /// For the driver to read.
     pub reason: String,
-    /// The one cell that is to blame, which [`Export::correct`] can mend.
+    /// The one cell that is to blame, which the driver can correct.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub cell: Option<OddCell>,
 }
@@ -214,6 +244,5 @@ impl Skipped {
 
 /// Reads every row, unless something has yet to be said about them or the trips make no sense.
 pub fn import(export: &Export, schema: &Schema) -> Result<Imported, ImportError> {
-    let mut reading = Reading::of(export, schema)?;
-    reading.vet().map(|()| reading.imported)
+    Reading::of(export, schema)?.vet()
 }

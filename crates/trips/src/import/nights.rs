@@ -9,7 +9,7 @@ use super::{Recipe, Table};
 use crate::text::clock::{Hint, own_offset, time_of_day, timestamp};
 
 /// Between an evening's last trip and the night's first. After dawn, half of that ends the night.
-const LONGEST_PAUSE_S: i64 = 8 * 3600;
+pub const LONGEST_PAUSE_S: i64 = 8 * 3600;
 pub const DAWN_S: i64 = 6 * 3600;
 /// A trip that is further from the evening may be an early run.
 const EVENINGS_END_S: i64 = 2 * 3600;

@@ -19,27 +19,22 @@ static RANGE: LazyLock<Regex> = LazyLock::new(|| {
     pattern(&format!(r"(?i)^((?:.* )?{time})(?: ?[-–—~→/] ?| ?-> ?| to | a | until )({time})$"))
 });
 /// As a program writes an offset from UTC.
-static OFFSET: LazyLock<Regex> = LazyLock::new(|| pattern(r"\d\d:\d\d ?-(0\d|1[0-2]):[03]0$"));
+static OFFSET: LazyLock<Regex> = LazyLock::new(|| pattern(r"(?i)\d:\d\d( ?[ap]\.?m\.?)? ?-(0\d|1[0-2]):[03]0$"));
 
 /// Leaves the starts in a column of ranges, and moves the ends to a new column, whose heading it returns.
 pub fn split(table: &mut Table, column: &str) -> Option<String> {
     let at = table.find(column)?;
+    has_ranges(table, column).then(|| table.split(at, halves))
+}
+
+/// Whether what follows the times of a column is their ends, and not their offsets.
+pub fn has_ranges(table: &Table, column: &str) -> bool {
     let ranges = Vec::from_iter(table.filled(column).into_iter().filter_map(|cell| Some((cell, halves(cell)?))));
-    if !most(&ranges, |(cell, halves)| !is_offset(cell, halves)) {
-        return None;
-    }
-    let heading = format!("{} (end)", table.header[at]);
-    table.append(heading.clone(), |cells| {
-        let cell = cells.get_mut(at)?;
-        let [start, end] = halves(cell)?;
-        *cell = start;
-        Some(end)
-    });
-    Some(heading)
+    most(&ranges, |(cell, halves)| !is_offset(cell, halves))
 }
 
 /// One AM or PM does for both.
-fn halves(cell: &str) -> Option<[String; 2]> {
+pub fn halves(cell: &str) -> Option<[String; 2]> {
     let parts = RANGE.captures(cell)?;
     let (start, end) = (&parts[1], &parts[2]);
     let hour = |time| Some((time_of_day(time)? / 3600) as u32);
@@ -50,9 +45,10 @@ fn halves(cell: &str) -> Option<[String; 2]> {
     })
 }
 
-/// Only programs write offsets, and they give a date or seconds.
+/// Only programs write offsets. They give a date or seconds, or join the sign to the figures alone.
 fn is_offset(cell: &str, [start, end]: &[String; 2]) -> bool {
     let length = time_of_day(start).zip(time_of_day(end)).map(|(start, end)| end - start);
     let is_short = length.is_some_and(|it| (1..=LONGEST_S).contains(&it));
-    OFFSET.is_match(cell) && (start.matches(':').count() > 1 || !is_dateless(start) && !is_short)
+    let is_signed = cell.contains(" -") && looks(start, "half_day");
+    OFFSET.is_match(cell) && (is_signed || start.matches(':').count() > 1 || !is_dateless(start) && !is_short)
 }

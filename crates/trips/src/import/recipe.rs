@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use ledgerline_query::Service;
 use serde::Deserialize;
 
+use super::consent::Consent;
 use super::guess::{currency_checks, date_order, guess};
 use super::table::Row;
 use super::{Source, Table, swapped_dates, zones};
@@ -40,9 +41,8 @@ pub struct Recipe {
     marks: Vec<String>,
     #[serde(default)]
     pub(super) checks: Vec<Check>,
-    /// A pattern for the columns that may be asked about. The others are known not to matter.
-    #[serde(default)]
-    pub(super) asked: String,
+    /// A pattern for the app's own columns that are known not to matter.
+    pub(super) known: Option<String>,
     /// The columns that are to be left unread.
     #[serde(default)]
     pub(super) ignored: Vec<String>,
@@ -50,12 +50,14 @@ pub struct Recipe {
     pub(super) shift_columns: Option<[String; 2]>,
     /// The id of an app's record, and when the app last changed it.
     pub(super) record_columns: Option<[String; 2]>,
+    /// The column that says whether a trip had a surge, but not how large.
+    pub(super) surge_mark: Option<String>,
     /// Whether it has one word for meals, groceries and parcels.
     #[serde(default)]
     pub(super) calls_all_deliveries: bool,
-    /// What that word means instead, by the app.
+    /// What that word means instead, by the app, and whether that is sure.
     #[serde(skip)]
-    pub(super) finer_deliveries: BTreeMap<String, Service>,
+    pub(super) finer_deliveries: BTreeMap<String, (Service, bool)>,
     /// The column that says how many trips a row stands for.
     pub(super) count_column: Option<String>,
     /// The columns that another reading of the file may have taken for the start.
@@ -67,12 +69,17 @@ pub struct Recipe {
     /// Whether its table has dates with the year first.
     #[serde(skip)]
     pub(super) has_stored_dates: bool,
+    /// Whether its table's cities are in several time zones.
+    #[serde(skip)]
+    pub(super) has_several_zones: bool,
     /// Whether its table's totals outrank the driver's word on what the pay includes.
     #[serde(skip)]
     pub(super) is_overruled: bool,
     /// The rows that the driver says began on the day after their date.
     #[serde(skip)]
     pub(super) next_day_rows: BTreeSet<usize>,
+    #[serde(skip)]
+    pub(super) consent: Consent,
     /// By the field's name.
     pub fields: BTreeMap<String, Source>,
     /// The cooperative's names for the file's cities, platforms and services, where they differ.
@@ -238,7 +245,6 @@ impl Recipe {
             recipe.fields.entry("currency".into()).or_default().value = Some("usd".into());
         }
         if let Some(start) = recipe.fields.get_mut("started_at").filter(|it| it.zone.as_deref() == Some(""))
-            && zones.len() == 1
             && zones::are_on_the_clock(table, self)
         {
             start.zone = zones.first().map(|&it| it.into());

@@ -5,8 +5,8 @@ use crate::text::words::{is_undone, looks, says, speaks_of_other_money};
 
 /// Refuses a table that is said to be in another currency. If a line may change what its rows mean, they are all in doubt.
 pub fn heed(table: &mut Table) -> Result<(), ImportError> {
-    let worded = table.rows.iter().filter(|row| !row.cells.iter().any(|it| looks(it, "digit")));
-    let others = worded.chain(&table.totals).map(|it| (it.place.row, it.cells.join(" ")));
+    let worded = table.rows.iter().filter(|row| !row.cells.texts().any(|it| looks(it, "digit")));
+    let others = worded.chain(&table.totals).map(|it| (it.place.row, it.cells.joined()));
     if let Some((row, _)) = table.remarks.iter().cloned().chain(others).find(|(_, text)| speaks_of_other_money(text)) {
         return Err(ImportError::OtherMoney(row));
     }

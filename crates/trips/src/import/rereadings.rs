@@ -1,13 +1,16 @@
 //! Where other answers would have put a trip's start. By that it is known again when its driver corrects them.
 
-use chrono::{Datelike, NaiveDate, NaiveDateTime, TimeDelta, Timelike};
+use chrono::{Datelike, NaiveDate, TimeDelta, Timelike};
+use ledgerline_query::Trip;
 
 use super::guess::date_order;
 use super::row::RowReader;
 use super::twelve_hours::{NOON_S, is_bare};
 
-/// The seconds from a row's start to each of those.
-pub fn rereadings(RowReader { table, row, recipe }: &RowReader, start: NaiveDateTime) -> Vec<i64> {
+/// The seconds by which each would move a row's trip. They bear on the time that is written, which may be its end.
+pub fn rereadings(RowReader { table, row, recipe }: &RowReader, trip: &Trip) -> Vec<i64> {
+    let length = if recipe.timed() == "ended_at" { trip.duration_s } else { 0 };
+    let start = trip.started_at.local() + TimeDelta::seconds(length.into());
     let written = start.date() - TimeDelta::days(recipe.next_day_rows.contains(&row.place.row).into());
     let has_order = recipe.has("dates_swapped") || date_order(&[recipe.day(table, row)]) == Some("");
     let has_half = recipe.has("clock") && is_bare(recipe.cell(table, row, recipe.timed()));

@@ -2,7 +2,8 @@
 
 use ledgerline_query::{Attribute, Schema, Service, Trip};
 
-use super::amount::{amount_in, stand_in};
+use super::amount::{amount_in, own_parts, stand_in};
+use super::consent::Inference;
 use super::left_out::NOT_COMPLETED;
 use super::plausible::MOST_AT_ONCE;
 use super::recipe::NOT_DOLLARS;
@@ -11,7 +12,7 @@ use super::table::Row;
 use super::times::Times;
 use super::{Recipe, Source, Table, services, totals, zones};
 use crate::own::columns::with_numbers;
-use crate::text::words::{is_completed, is_plain_figure, names_other_money, slug, usual_name};
+use crate::text::words::{is_completed, is_plain_figure, looks, names_other_money, says, slug, usual_name};
 
 /// Why a row makes no trip.
 #[derive(Debug, PartialEq)]
@@ -65,7 +66,15 @@ impl RowReader<'_> {
                 _ => self.number(it),
             },
         )?;
+        let has_surge = self.cell(self.recipe.surge_mark.as_ref()).is_some_and(|it| looks(it, "yes"));
+        if has_surge && trip.surge_pct == 100 && !self.allows(Inference::NoSurge) {
+            return Err("it had a surge, whose size is not known".into());
+        }
         Ok(Trip { started_at: zones::local_start(self, &trip)?, ..trip })
+    }
+
+    fn allows(&self, inference: Inference) -> bool {
+        self.recipe.consent.allows(inference, self.row.place.row)
     }
 
     /// Where the recipe gives one, whatever else it lacks.
@@ -77,7 +86,11 @@ impl RowReader<'_> {
     fn service(&self) -> Result<Service, Fault> {
         let service = Service::ALL[self.choice("service", &Service::ALL.map(|it| it.name().to_owned()))?];
         let app = services::app_in(self.table, self.recipe, self.row).filter(|_| service == Service::Delivery);
-        Ok(app.and_then(|app| self.recipe.finer_deliveries.get(app).copied()).unwrap_or(service))
+        Ok(match app.and_then(|app| self.recipe.finer_deliveries.get(app)) {
+            Some(&(finer, is_sure)) if is_sure || self.allows(Inference::Parcels) => finer,
+            Some(_) => Service::Grocery,
+            None => service,
+        })
     }
 
     fn check_is_trip(&self) -> Result<(), Fault> {
@@ -113,16 +126,29 @@ impl RowReader<'_> {
         ] {
             if self.recipe.answer(question) == Some(true) {
                 // A column that was added to the tip or the bonus comes on top of the pay.
-                let included = self
-                    .field(part.column(), |text, it| within(self.own_amount(part.column(), text, it)?, part, text))?;
+                let included =
+                    self.field(part.column(), |text, it| within(self.included(part, text, it)?, part, text))?;
                 pay = pay.checked_sub(included).ok_or(reason)?;
             }
         }
         Ok(pay)
     }
 
+    /// How much of a tip or a bonus is in the pay. No figure of an app includes what came by hand.
+    fn included(&self, part: Attribute, text: &str, source: &Source) -> Result<u128, Fault> {
+        let (field, whole) = (part.column(), self.own_amount(part.column(), text, source)?);
+        let in_cash = own_parts(text, field, None).into_iter().flatten().filter(|(_, word)| says(word, "cash"));
+        let cash = match source.column.as_deref().is_some_and(|it| says(it, "cash")) {
+            true => whole,
+            false => in_cash
+                .map(|(number, _)| amount_in(self.table, &number, field, Some("dollars")))
+                .sum::<Result<_, _>>()?,
+        };
+        Ok(if cash > 0 && self.allows(Inference::CashOnTop) { whole.saturating_sub(cash) } else { whole })
+    }
+
     pub fn cell(&self, column: Option<&String>) -> Option<&str> {
-        Some(&self.row.cells[self.table.find(column?)?])
+        Some(self.row.cells.get(self.table.find(column?)?))
     }
 
     pub fn text<'a>(&'a self, source: &'a Source) -> &'a str {

@@ -103,19 +103,20 @@ pub fn open_apps<'a>(table: &'a Table, recipe: &'a Recipe) -> Vec<&'a str> {
 }
 
 /// The apps on which "delivery" means groceries or parcels. The driver's answer says so, unless it may be meant for the gaps
-/// between their own words. Where an export has no other word for those, so does what the app is for.
-pub fn finer_deliveries(table: &Table, recipe: &Recipe) -> BTreeMap<String, Service> {
+/// between their own words. Where an export has no other word for those, so does what the app is for. That is not
+/// sure of parcels, since such an app brings groceries too.
+pub fn finer_deliveries(table: &Table, recipe: &Recipe) -> BTreeMap<String, (Service, bool)> {
     let apps = Apps::of(table, recipe);
     let finer = |(&app, &has_gaps): (&&str, &bool)| {
         let said = said_of(apps.services, app).and_then(|it| usual_name("service", recipe.renamed(it)));
-        let service = if recipe.calls_all_deliveries {
-            let for_all = apps.for_all.filter(|&it| apps.keys.len() == 1 && !has_gaps && it != "ride");
-            said.or(for_all).or_else(|| usual(app))
+        let told = if recipe.calls_all_deliveries {
+            said.or(apps.for_all.filter(|&it| apps.keys.len() == 1 && !has_gaps && it != "ride"))
         } else {
             said.filter(|_| !has_gaps && !recipe.own_columns)
         };
-        let service = service?.parse().ok().filter(|it| matches!(it, Service::Grocery | Service::Parcel))?;
-        Some((app.to_owned(), service))
+        let service = told.or_else(|| usual(app).filter(|_| recipe.calls_all_deliveries))?.parse().ok()?;
+        let is_sure = told.is_some() || service != Service::Parcel;
+        matches!(service, Service::Grocery | Service::Parcel).then(|| (app.to_owned(), (service, is_sure)))
     };
     apps.has_gaps.iter().filter_map(finer).collect()
 }

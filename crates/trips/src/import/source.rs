@@ -43,6 +43,9 @@ pub struct Source {
     /// Whether the driver named the column.
     #[serde(skip_deserializing)]
     pub is_told: bool,
+    /// Whether they named the zone, or have it in view.
+    #[serde(skip)]
+    pub is_zone_told: bool,
     /// Whether some of the column's times have AM or PM.
     #[serde(skip)]
     pub has_half_days: bool,

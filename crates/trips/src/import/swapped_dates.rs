@@ -15,7 +15,7 @@ static YEARLESS: LazyLock<Regex> = LazyLock::new(|| pattern(r"^\d\d?[/.-]\d\d?\.
 
 /// Whether a table has dates with the year first.
 pub fn has_stored(table: &Table) -> bool {
-    table.rows.iter().flat_map(|row| &row.cells).any(|it| STORED.is_match(it))
+    table.rows.iter().flat_map(|row| row.cells.texts()).any(|it| STORED.is_match(it))
 }
 
 /// A spreadsheet writes all its dates in one way. If that is in figures, those in words are the driver's own.

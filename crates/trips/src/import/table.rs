@@ -1,7 +1,7 @@
 //! A file as rows of text, whether it was CSV or JSON.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
-use std::iter::from_fn;
 use std::sync::LazyLock;
 
 use foldhash::HashMap;
@@ -10,8 +10,8 @@ use serde::Serialize;
 use serde_json::Value;
 
 use super::amount::unit_called;
-use super::left_out::{ABOVE, BLANK, TOTALS};
-use super::{ImportError, Skipped};
+use super::cells::Cells;
+use super::{ImportError, OddCell};
 use crate::own::columns::{COLUMNS, is_currency};
 use crate::text::clock::{Written, time_of_day};
 use crate::text::header::{self, Header};
@@ -35,10 +35,12 @@ pub struct Table {
     /// Where each heading is, in lower case and as the file spells it.
     positions: HashMap<String, Vec<usize>>,
     pub(super) rows: Vec<Row>,
+    /// The columns in which any row has had anything.
+    used: BTreeSet<usize>,
     /// The rows that add up others.
     pub(super) totals: Vec<Row>,
     /// The rows that hold no trip, such as a template's unused ones.
-    pub(super) blanks: Vec<usize>,
+    pub(super) blanks: Vec<Row>,
     /// What sets some rows apart, beside their cells. The driver is asked whether those are trips.
     pub(super) signs: BTreeMap<usize, String>,
     /// The lines of words, above the header or below it, each with its row.
@@ -46,21 +48,28 @@ pub struct Table {
     /// How many rows come before the header.
     pub rows_above: usize,
     /// The rows above the header that may be more than a title.
-    strays: Vec<usize>,
+    pub(super) strays: Vec<usize>,
+    is_json: bool,
     /// Where semicolons part the cells, a comma is a decimal point.
     pub(super) decimal_comma: bool,
     /// The decimal marks that its cells show.
     pub(super) marks: BTreeSet<String>,
     /// The zones that followed times in their cells, by row and column.
     pub(super) zones: HashMap<(usize, usize), Written>,
-    /// The cells that were given the date above them, by row and column.
-    pub(super) carried: Vec<(usize, usize)>,
+    /// What the file has in the cells that were rewritten, by row and column.
+    written: BTreeMap<(usize, usize), Box<str>>,
+    /// The columns that were split off others, each with that other.
+    split: Vec<(usize, usize)>,
+    /// The columns that completed its dates.
+    pub(super) date_parts: Vec<usize>,
 }
 
 #[derive(Clone)]
 pub struct Row {
     pub place: Place,
-    pub cells: Vec<String>,
+    pub cells: Cells,
+    /// Whether the cells that it lacks at its end are taken to be empty.
+    pub is_padded: bool,
 }
 
 /// Where a row is in an export.
@@ -108,39 +117,79 @@ impl Table {
 
     /// Empty if there is no such column.
     pub(super) fn cell<'a>(&self, row: &'a Row, column: &str) -> &'a str {
-        self.find(column).and_then(|at| row.cells.get(at)).map_or("", String::as_str)
+        self.find(column).map_or("", |at| row.cells.get(at))
     }
 
-    /// Rewrites a cell, if there is such a row.
-    pub(super) fn set(&mut self, row: usize, column: usize, text: String) -> Option<()> {
-        let at = self.rows.binary_search_by_key(&row, |it| it.place.row).ok()?;
-        *self.rows[at].cells.get_mut(column)? = cleaned(text);
-        Some(())
+    /// The row of a number, if it may be a trip.
+    pub(super) fn row(&self, number: usize) -> Option<&Row> {
+        self.rows.binary_search_by_key(&number, |it| it.place.row).ok().map(|at| &self.rows[at])
     }
 
-    /// Adds a column, whose cells are made of the others. Short rows must have been filled up.
-    pub(super) fn append(&mut self, heading: String, cell: impl Fn(&mut [String]) -> Option<String>) {
-        let at = self.header.len();
-        for row in self.rows.iter_mut().filter(|row| row.cells.len() >= at) {
-            let cell = cell(&mut row.cells).unwrap_or_default();
-            row.cells.insert(at, cell);
+    /// Puts the driver's text in a cell, before anything is made of the table.
+    pub(super) fn correct(&mut self, row: usize, column: &str, text: &str) -> Result<(), ImportError> {
+        let at = self.find(column).ok_or_else(|| ImportError::MissingColumn(column.into()))?;
+        let index = self.rows.binary_search_by_key(&row, |it| it.place.row).or(Err(ImportError::MissingRow(row)))?;
+        self.rows[index].cells.set(at, &cleaned(trim(text)));
+        self.used.insert(at);
+        Ok(())
+    }
+
+    /// Gives a column's cells any new text that there is for them. Returns whether there was some.
+    pub(super) fn rewrite(&mut self, at: usize, mut text: impl FnMut(&Row, &str) -> Option<String>) -> bool {
+        let mut has_changed = false;
+        for row in self.rows.iter_mut().chain(&mut self.blanks) {
+            let Some(text) = text(row, row.cells.get(at)) else { continue };
+            self.written.entry((row.place.row, at)).or_insert_with(|| row.cells.get(at).into());
+            row.cells.set(at, &text);
+            has_changed = true;
         }
-        self.header.push(heading);
+        has_changed
+    }
+
+    /// Moves the second half of a column's cells to a new column, and returns its heading.
+    pub(super) fn split(&mut self, at: usize, halves: impl Fn(&str) -> Option<[String; 2]>) -> String {
+        let (new, heading) = (self.header.len(), format!("{} (end)", self.header[at]));
+        let mut ends = HashMap::default();
+        self.rewrite(at, |row, cell| {
+            let [start, end] = halves(cell)?;
+            ends.insert(row.place.row, end);
+            Some(start)
+        });
+        for row in &mut self.rows {
+            row.cells.insert(new, &ends.remove(&row.place.row).unwrap_or_default());
+        }
+        self.split.push((new, at));
+        self.used.insert(new);
+        self.header.push(heading.clone());
         self.positions = positions_in(&self.header);
+        heading
+    }
+
+    pub(super) fn is_rewritten(&self, row: &Row, column: &str) -> bool {
+        self.find(column).is_some_and(|at| self.written.contains_key(&(row.place.row, at)))
+    }
+
+    fn written<'a>(&'a self, row: &'a Row, at: usize) -> &'a str {
+        self.written.get(&(row.place.row, at)).map_or(row.cells.get(at), |it| it)
+    }
+
+    /// The cells that the file has in a row, each with its column.
+    pub(super) fn as_written<'a>(&'a self, row: &'a Row) -> Vec<(usize, &'a str)> {
+        let own = row.cells.filled().filter(|(at, _)| self.split.iter().all(|(new, _)| new != at));
+        own.map(|(at, _)| (at, self.written(row, at))).filter(|(_, cell)| !cell.is_empty()).collect()
+    }
+
+    /// The cell of the file that a row's column comes from.
+    pub(super) fn odd_cell(&self, row: &Row, column: &str) -> OddCell {
+        let Some(at) = self.find(column) else { return OddCell { column: column.into(), text: String::new() } };
+        match self.split.iter().find(|(new, _)| *new == at) {
+            Some(&(_, whole)) => OddCell { column: self.header[whole].clone(), text: self.written(row, whole).into() },
+            None => OddCell { column: column.into(), text: self.written(row, at).into() },
+        }
     }
 
     pub(super) fn check_single(&self, column: &str) -> Result<(), ImportError> {
         if self.positions(column).len() > 1 { Err(ImportError::RepeatedColumn(column.into())) } else { Ok(()) }
-    }
-
-    /// The rows that have figures, and are not among `rows`.
-    pub(super) fn skipped(&self) -> impl Iterator<Item = Skipped> {
-        let strays = self.strays.iter().map(|&row| (row, ABOVE));
-        let totals = self.totals.iter().map(|it| (it.place.row, TOTALS));
-        strays
-            .chain(totals)
-            .chain(self.blanks.iter().map(|&row| (row, BLANK)))
-            .map(|(row, why)| Skipped::new(Place { file: self.file.clone(), row }, why))
     }
 
     /// Whether the table leaves it open what this mark means in such as 4.800.
@@ -150,14 +199,33 @@ impl Table {
 
     /// The cells under a heading, without the empty ones.
     pub(super) fn filled(&self, column: &str) -> Vec<&str> {
-        let cells =
-            self.positions(column).iter().flat_map(|&at| self.rows.iter().filter_map(move |row| row.cells.get(at)));
-        cells.map(String::as_str).filter(|it| !it.is_empty()).collect()
+        let used = self.positions(column).iter().filter(|it| self.used.contains(it));
+        used.flat_map(|&at| self.rows.iter().map(move |row| row.cells.get(at))).filter(|it| !it.is_empty()).collect()
     }
 
     pub(super) fn check_width(&self, row: &Row) -> Result<(), String> {
-        let (cells, columns) = (row.cells.len(), self.header.len());
-        if cells == columns { Ok(()) } else { Err(format!("it has {cells} cells, and the header has {columns}")) }
+        let (cells, columns) = (row.cells.width(), self.header.len());
+        if cells == columns || cells < columns && row.is_padded {
+            return Ok(());
+        }
+        Err(format!("it has {cells} cells, and the header has {columns}"))
+    }
+
+    /// Finds the decimal marks and the rows that are called totals, and refuses a second table.
+    pub(super) fn survey(&mut self) -> Result<(), ImportError> {
+        for mark in [".", ","].into_iter().filter(|_| !self.is_json) {
+            let shows_it = |cell: &str| cell.as_bytes().contains(&mark.as_bytes()[0]) && FRACTION.is_match(cell);
+            self.marks.extend(self.rows.iter().any(|row| row.cells.texts().any(shows_it)).then(|| mark.into()));
+        }
+        self.rows.retain(|row| !row.cells.is_empty());
+        let is_total =
+            |row: &mut Row| row.cells.texts().any(|it| looks(it, "total")) && row.cells.texts().any(is_amount);
+        self.totals = self.rows.extract_if(.., is_total).collect();
+        match if self.is_json { None } else { self.other_headings() } {
+            Some(row) => Err(ImportError::OtherHeadings(row)),
+            None if self.rows.is_empty() && !self.totals.is_empty() => Err(ImportError::NoTable),
+            None => Ok(()),
+        }
     }
 
     fn csv(file: &str, whole: &str) -> Result<Self, ImportError> {
@@ -172,28 +240,21 @@ impl Table {
         let text = text.replace('\n', "\r\n");
         let mut builder = csv::ReaderBuilder::new();
         builder.delimiter(separator).terminator(csv::Terminator::Any(b'\n')).has_headers(false).flexible(true);
-        let cells = |record: &csv::StringRecord| Vec::from_iter(record.iter().map(|it| without_returns(trim(it))));
         let (mut reader, mut record) = (builder.from_reader(text.as_bytes()), csv::StringRecord::new());
-        let mut records =
-            from_fn(|| reader.read_record(&mut record).map(|has| has.then(|| cells(&record))).transpose());
-        let header = records.next().transpose()?.unwrap_or_default();
-        check_columns(header.len())?;
+        reader.read_record(&mut record)?;
+        check_columns(record.len())?;
+        let header = Vec::from_iter(record.iter().map(|it| without_returns(trim(it)).into_owned()));
         let mut table =
             Self { strays, rows_above, remarks, decimal_comma: separator == b';', ..Self::new(file, header.clone()) };
-        for (row, cells) in (rows_above + 2..).zip(records) {
-            let cells = cells?;
-            if cells == header {
-                continue;
+        let mut row = rows_above + 1;
+        while reader.read_record(&mut record)? {
+            row += 1;
+            let cells = || record.iter().map(|it| without_returns(trim(it)));
+            if !cells().eq(header.iter().map(String::as_str)) {
+                table.push(Place { file: file.into(), row }, record.len(), cells().enumerate());
             }
-            for mark in [".", ","] {
-                let shows_it = |cell: &String| cell.as_bytes().contains(&mark.as_bytes()[0]) && FRACTION.is_match(cell);
-                if !table.marks.contains(mark) && cells.iter().any(shows_it) {
-                    table.marks.insert(mark.into());
-                }
-            }
-            table.push(row, cells);
         }
-        table.other_headings().map_or(Ok(table), |row| Err(ImportError::OtherHeadings(row)))
+        Ok(table)
     }
 
     /// The first row that is no trip and has several of the headings, or no time and several words where other rows have figures,
@@ -204,22 +265,22 @@ impl Table {
             let cells = self.filled(it);
             2 * cells.iter().filter(|it| has_digit(it)).count() >= cells.len().max(1)
         }));
-        let is_trip = |row: &&Row| {
-            row.cells.iter().any(|it| is_amount(it)) && row.cells.iter().any(|it| time_of_day(it).is_some())
-        };
+        let is_trip =
+            |row: &&Row| row.cells.texts().any(is_amount) && row.cells.texts().any(|it| time_of_day(it).is_some());
         let trips = self.rows.iter().find(is_trip).zip(self.rows.iter().rfind(is_trip));
         let has_amounts = |at: usize| has_figures[at] && self.filled(&self.header[at]).into_iter().any(is_amount);
         let has_amounts = Vec::from_iter((0..self.header.len()).map(has_amounts));
         let is_headings = |row: &&Row| {
-            let is_word = |cell: &&String| !cell.is_empty() && !has_digit(cell) && !cell.starts_with('#');
-            let misplaced = row.cells.iter().zip(&has_figures).filter(|it| *it.1).map(|it| it.0).filter(is_word);
-            let shared = BTreeSet::from_iter(row.cells.iter().filter_map(|cell| self.find(cell)));
-            let has_time = || row.cells.iter().any(|cell| time_of_day(cell).is_some());
-            let has_amount = || row.cells.iter().any(|cell| is_amount(cell));
+            let is_word = |cell: &&str| !has_digit(cell) && !cell.starts_with('#');
+            let among = |columns: &[bool], at: usize| columns.get(at) == Some(&true);
+            let misplaced = row.cells.filled().filter(|it| among(&has_figures, it.0)).map(|it| it.1).filter(is_word);
+            let shared = BTreeSet::from_iter(row.cells.texts().filter_map(|cell| self.find(cell)));
+            let has_time = || row.cells.texts().any(|cell| time_of_day(cell).is_some());
+            let has_amount = || row.cells.texts().any(is_amount);
             let renames = trips.is_some_and(|(first, last)| {
-                let mut columns = (0..self.header.len()).zip(&row.cells);
+                let mut columns = row.cells.filled();
                 (first.place.row..last.place.row).contains(&row.place.row)
-                    && columns.any(|(at, cell)| has_amounts[at] && is_word(&cell) && self.renames(at, cell))
+                    && columns.any(|(at, cell)| among(&has_amounts, at) && is_word(&cell) && self.renames(at, cell))
             });
             let heads_figures = || misplaced.clone().any(|cell| self.find(cell).is_some());
             shared.len() >= header::FEWEST_COLUMNS && (heads_figures() || !is_trip(row))
@@ -227,7 +288,7 @@ impl Table {
                     && !has_time()
         };
         // Words below the last figures head nothing.
-        let last = self.rows.iter().rfind(|row| row.cells.iter().any(|it| has_digit(it)))?.place.row;
+        let last = self.rows.iter().rfind(|row| row.cells.texts().any(has_digit))?.place.row;
         self.rows.iter().chain(&self.totals).filter(is_headings).map(|it| it.place.row).min().filter(|&it| it <= last)
     }
 
@@ -240,23 +301,25 @@ impl Table {
         }
     }
 
-    fn push(&mut self, row: usize, cells: Vec<String>) {
-        let row =
-            Row { place: Place { file: self.file.clone(), row }, cells: cells.into_iter().map(cleaned).collect() };
-        if row.cells.iter().any(|cell| looks(cell, "total")) && row.cells.iter().any(|cell| is_amount(cell)) {
-            self.totals.push(row);
-        } else if row.cells.iter().any(|cell| !cell.is_empty()) {
-            self.rows.push(row);
-        }
+    /// Adds a row of so many cells, unless all are empty. They come in order, each with its column.
+    pub(super) fn push<'a>(&mut self, place: Place, width: usize, cells: impl Iterator<Item = (usize, Cow<'a, str>)>) {
+        let clean = |cell| match cell {
+            Cow::Borrowed(cell) => cleaned(cell),
+            Cow::Owned(cell) => cleaned(&cell).into_owned().into(),
+        };
+        let cells = Cells::new(width, cells.map(|(at, cell)| (at, clean(cell))));
+        self.used.extend(cells.filled().map(|(at, _)| at));
+        self.rows.extend((!cells.is_empty()).then_some(Row { place, cells, is_padded: false }));
     }
 
     fn json(file: &str, text: &str) -> Result<Self, ImportError> {
         let items = json_items(text).ok_or(ImportError::Json)?;
-        let names = BTreeSet::from_iter(items.iter().flat_map(BTreeMap::keys));
+        let names = Vec::from_iter(BTreeSet::from_iter(items.iter().flat_map(BTreeMap::keys)));
         check_columns(names.len())?;
-        let mut table = Self::new(file, names.iter().copied().cloned().collect());
+        let mut table = Self { is_json: true, ..Self::new(file, names.iter().copied().cloned().collect()) };
         for (row, item) in (1..).zip(&items) {
-            table.push(row, names.iter().map(|&name| item.get(name).cloned().unwrap_or_default()).collect());
+            let cells = item.iter().map(|(name, text)| (names.partition_point(|&it| it < name), text.into()));
+            table.push(Place { file: file.into(), row }, names.len(), cells);
         }
         Ok(table)
     }
@@ -270,8 +333,8 @@ fn positions_in(header: &[String]) -> HashMap<String, Vec<usize>> {
     positions
 }
 
-fn without_returns(cell: &str) -> String {
-    if cell.contains('\r') { cell.replace('\r', "") } else { cell.into() }
+fn without_returns(cell: &str) -> Cow<'_, str> {
+    if cell.contains('\r') { cell.replace('\r', "").into() } else { cell.into() }
 }
 
 fn check_columns(count: usize) -> Result<(), ImportError> {
@@ -279,10 +342,10 @@ fn check_columns(count: usize) -> Result<(), ImportError> {
 }
 
 /// A cell with plain spaces, and without the ways in which people write that there is nothing.
-fn cleaned(cell: String) -> String {
-    match if cell.is_ascii() { cell } else { cell.replace(['\u{a0}', '\u{2009}', '\u{202f}'], " ") } {
+fn cleaned(cell: &str) -> Cow<'_, str> {
+    match if cell.is_ascii() { Cow::from(cell) } else { cell.replace(['\u{a0}', '\u{2009}', '\u{202f}'], " ").into() } {
         cell if cell.is_empty() || cell.bytes().any(|it| it.is_ascii_digit()) => cell,
-        cell if looks(&cell, "nothing") => String::new(),
+        cell if looks(&cell, "nothing") => "".into(),
         cell if looks(&cell, "accountants_zero") => "$0".into(),
         cell => cell,
     }

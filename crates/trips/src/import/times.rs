@@ -5,11 +5,13 @@ use std::ops::RangeInclusive;
 use chrono::{Datelike, Days, TimeDelta, Timelike};
 use ledgerline_query::{Attribute, Timestamp, Trip};
 
-use super::Source;
+use super::consent::Inference;
 use super::guess::date_order;
 use super::row::{Fault, RowReader, within};
 use super::swapped_dates::as_meant;
 use super::twelve_hours::{first_hour, from_hour};
+use super::zones::Clock;
+use super::{Source, agreeing};
 use crate::text::clock::{
     Hint, date_in, instant, is_dateless, nears_change_of_clocks, own_offset, respelt, time_of_day, timestamp,
     timestamp_in, wall_text,
@@ -35,6 +37,7 @@ impl Times<'_> {
             }
             let time = self.moment(text, source)?;
             self.check_date(text, time)?;
+            self.check_hour(text, time)?;
             within(time.local().year().unsigned_abs().into(), Attribute::Year, text).map(|_| time)
         })?;
         if recipe.timed() == "started_at" {
@@ -57,8 +60,22 @@ impl Times<'_> {
     }
 
     fn zone(&self) -> Option<&str> {
-        let start = &self.0.recipe.fields["started_at"];
-        self.0.filled(start.zone_column.as_ref()).or(start.zone.as_deref())
+        Clock::of(self.0).map(Clock::zone)
+    }
+
+    /// A time that is not on its city's clock may be that of a trip in another city.
+    fn check_hour(&self, text: &str, time: Timestamp) -> Result<(), Fault> {
+        let RowReader { table, row, recipe } = self.0;
+        let may_have_moved = !table.zones.is_empty() || recipe.column("city").is_some();
+        if !may_have_moved || !matches!(Clock::of(self.0), Some(Clock::OfCity(_))) {
+            return Ok(());
+        }
+        let written = time_of_day(&first_hour(recipe).map_or(text.into(), |first| from_hour(text, first)));
+        let is_unmoved = written.is_none_or(|it| it == i64::from(time.local().num_seconds_from_midnight()));
+        if is_unmoved || recipe.consent.allows(Inference::CityClock, row.place.row) {
+            return Ok(());
+        }
+        Err("it is not in the time zone of its city".into())
     }
 
     /// The seconds from a trip's start to the row's other times that could be taken for it.
@@ -74,6 +91,11 @@ impl Times<'_> {
     fn check_date(&self, text: &str, start: Timestamp) -> Result<(), Fault> {
         let RowReader { table, row, recipe } = self.0;
         let date = recipe.cell(table, row, "started_on");
+        let dated = if is_dateless(text) { "started_on" } else { recipe.timed() };
+        if agreeing::has_wrong_weekday(recipe, recipe.day(table, row)) {
+            let reason = format!("\"{}\" has the weekday of another date", recipe.day(table, row));
+            return Err(Fault { reason, column: recipe.column(dated).map(String::from) });
+        }
         if date.is_empty() || is_dateless(text) {
             return Ok(());
         }
@@ -138,6 +160,11 @@ impl Times<'_> {
             if is_utc(dates) && !is_utc(times) && !time.ends_with('Z') {
                 return Err(format!("\"{date}\" is a date in UTC, and the time is not").into());
             }
+            if self.may_be_moment(time, date, dates) {
+                return Err(
+                    format!("\"{date}\" may be that day, or {time} on the day before. Give the date alone").into()
+                );
+            }
             return Ok(date_in(date).into());
         };
         if (clock - own).abs() < 60 {
@@ -153,6 +180,17 @@ impl Times<'_> {
         Ok((stamp.date() + TimeDelta::days(days)).to_string())
     }
 
+    /// Whether midnight in UTC is the very time of a start, and no start shows that it only stands for a date.
+    fn may_be_moment(&self, time: &str, date: &str, dates: &Source) -> bool {
+        let RowReader { table, recipe, .. } = self.0;
+        let clock = |it: Timestamp| i64::from(it.local().num_seconds_from_midnight());
+        let own = recipe.cell(table, self.0.row, recipe.timed());
+        date.len() > date_in(date).len()
+            && (own_offset(date), time_of_day(date)) == (Some(0), Some(0))
+            && self.time(date, dates, None).is_ok_and(|it| Some(clock(it)) == time_of_day(time))
+            && table.rows.iter().all(|row| recipe.cell(table, row, recipe.timed()) == own)
+    }
+
     fn time(&self, text: &str, source: &Source, utc: Option<&str>) -> Result<Timestamp, Fault> {
         let RowReader { table, row, recipe } = self.0;
         let hint = utc.map(Hint::Utc).or(self.zone().map(Hint::Zone)).unwrap_or(Hint::Nothing);
@@ -166,7 +204,12 @@ impl Times<'_> {
                 Err(format!("\"{text}\" is in UTC, and the time zone is not known").into())
             }
             None if written.is_none() && source.column.as_deref().is_some_and(|it| says(it, "utc")) => {
-                Err(format!("\"{text}\" is not the time on your clock. If it is in UTC, put a Z after it").into())
+                Err(if source.column.as_deref().is_some_and(|it| looks(it, "digit")) {
+                    "its heading names an offset. If the times are those on your clock, take that out of the heading"
+                        .into()
+                } else {
+                    format!("\"{text}\" is not the time on your clock. If it is in UTC, put a Z after it").into()
+                })
             }
             _ => Ok(timestamp_in(text, written, recipe.date_order(), hint)?),
         }

@@ -3,13 +3,13 @@
 use super::amount::signed_in;
 use super::table::Row;
 use super::{ImportError, Recipe, Source, Table};
-use crate::text::words::says;
+use crate::text::words::{says, usual_name};
 
 pub const EARNED: [&str; 3] = ["base_pay_cents", "tip_cents", "bonus_cents"];
 /// Each field that the pay may include, with the question whether it does.
 const INCLUDED: [(&str, &str); 2] = [("tip_cents", "pay_has_tips"), ("bonus_cents", "pay_has_bonus")];
 /// Each part may have been rounded by itself.
-const SLACK_CENTS: i128 = 2;
+pub const SLACK_CENTS: i128 = 2;
 /// So many amounts that are not pay may account for a total, in any combination.
 const MOST_IGNORED: usize = 10;
 
@@ -108,7 +108,8 @@ pub fn check_row(table: &Table, recipe: &Recipe, row: &Row, earned: i128) -> Res
     })
 }
 
-/// A row of totals must add up the rows since an earlier one or the start of a day, or else the whole table.
+/// A row of totals must add up the rows since an earlier one or the start of a day, or else the whole table, or all the rows
+/// of an app that it names.
 pub fn check_columns(table: &Table, recipe: &Recipe) -> Result<(), ImportError> {
     let sources = EARNED.iter().chain(&["total_cents"]).filter_map(|&field| recipe.fields.get(field));
     for part in sources.flat_map(|source| source.parts()).filter(|_| !table.totals.is_empty()) {
@@ -129,7 +130,15 @@ pub fn check_columns(table: &Table, recipe: &Recipe) -> Result<(), ImportError> 
             let stated = amount(totals);
             let is_since =
                 earlier.range(so_far - stated - SLACK_CENTS..=so_far - stated + SLACK_CENTS).next().is_some();
-            if stated != 0 && !is_since && (stated - whole).abs() > SLACK_CENTS {
+            let is_an_apps = || {
+                let words = totals.cells.texts().flat_map(|it| [it, it.rsplit_once(' ').map_or("", |it| it.0)]);
+                let app_of = |row| usual_name("platform", recipe.cell(table, row, "platform"));
+                words.filter_map(|it| usual_name("platform", it)).any(|app| {
+                    let own = table.rows.iter().filter(|row| app_of(row) == Some(app));
+                    (stated - own.map(amount).sum::<i128>()).abs() <= SLACK_CENTS
+                })
+            };
+            if stated != 0 && !is_since && (stated - whole).abs() > SLACK_CENTS && !is_an_apps() {
                 let (row, column) = (totals.place.row, part.column.clone().unwrap_or_default());
                 return Err(ImportError::Sum { row, column, stated: dollars(stated), found: dollars(so_far - before) });
             }

@@ -3,21 +3,27 @@
 //! No amount in the list of trips is the driver's pay: even `driver_upfront_fare` is before the commission. Pay is what
 //! the payments file says, and a trip whose payment is in doubt is left out.
 
-use std::collections::HashSet;
+use std::borrow::Cow;
+use std::collections::{BTreeSet, HashSet};
+use std::sync::LazyLock;
+
+use regex::Regex;
 
 use super::amount::amount;
-use super::export::{Original, Span};
+use super::export::Span;
 use super::left_out::{NOT_COMPLETED, OTHER_FILE, REPEATED};
 use super::table::Row;
 use super::uber_matching::{self, Job, Leg};
 use super::uber_payments::{self, Payment, Sums};
 use super::uber_sheet::{FILES, Sheet, signed_cents};
-use super::{Export, ImportError, Place, Recipe, Skipped, Table, unused};
+use super::{Export, ImportError, Place, Recipe, Skipped, Source, Table, dollars, strays, unused};
 use crate::text::clock::{nears_change_of_clocks, wall_seconds, wall_text};
-use crate::text::words::is_undone;
+use crate::text::words::{is_amount, is_completed, is_undone, looks, says};
 use crate::text::{embedded, pattern};
 
 const HEADER: &str = "start start_utc city product currency seconds metres pay tips bonuses fare surge";
+
+static OWN: LazyLock<Regex> = LazyLock::new(|| pattern(&FILES.own));
 
 pub fn is_wanted(path: &str) -> bool {
     let path = path.to_lowercase();
@@ -35,15 +41,45 @@ pub fn is_list(table: &Table) -> bool {
 }
 
 fn is_own_column(heading: &str) -> bool {
-    pattern(&FILES.own).is_match(&heading.to_lowercase())
+    OWN.is_match(&heading.to_lowercase())
 }
 
-/// Adds what is known of such a list. Only the columns that the driver has added are asked about.
+/// Adds what is known of such a list. A column that is not known to be Uber's is asked about, and so is a flag that says
+/// what nothing else does.
 pub fn fit_list(table: &Table, recipe: &mut Recipe) {
     recipe.fields.entry("platform".into()).or_default().value = Some("uber".into());
-    let unread = unused::unused(table, recipe).into_iter().filter(|it| is_own_column(it));
-    recipe.ignored.extend(Vec::from_iter(unread.cloned()));
+    if let Some(surges) = Sheet::new(table).heading("surge") {
+        let source = Source::of(table, "surge_pct", surges);
+        recipe.fields.insert("surge_pct".into(), Source { value: Recipe::usual_value("surge_pct"), ..source });
+    }
+    let is_done = |row| is_completed("status", recipe.cell(table, row, "status")) != Some(false);
+    let is_repeated = |heading: &String| match heading.to_lowercase().as_str() {
+        "is_completed" => table.rows.iter().all(|row| looks(table.cell(row, heading), "yes") == is_done(row)),
+        "is_surged" => recipe.column("surge_pct").is_some() || table.filled(heading).iter().all(|it| looks(it, "no")),
+        _ => is_own_column(heading),
+    };
+    let unread = Vec::from_iter(unused::unused(table, recipe).into_iter().filter(|it| is_repeated(it)).cloned());
+    recipe.ignored.extend(unread);
     recipe.is_ubers_list = true;
+}
+
+/// The columns of amounts that a driver may have added to the lists of trips. Uber has many others, whose names are a program's.
+fn added_columns<'a>(sheets: &[Sheet<'a>]) -> BTreeSet<&'a String> {
+    let of_sheet = |sheet: &Sheet<'a>| {
+        let may_be = |it: &&String| !sheet.reads(it) && !is_own_column(it) && (!it.contains('_') || says(it, "money"));
+        let has_amounts =
+            |it: &&String| sheet.table.filled(it).iter().any(|it| is_amount(it) && looks(it, "something"));
+        Vec::from_iter(sheet.table.header.iter().filter(may_be).filter(has_amounts))
+    };
+    sheets.iter().flat_map(of_sheet).collect()
+}
+
+/// What a job's rows have in such a column.
+fn added_cell(job: &Job, column: &str) -> String {
+    let cells = job.legs.iter().map(|leg| leg.table.cell(leg.row, column));
+    let cells = Vec::from_iter(cells.filter(|it| !it.is_empty()));
+    let sum = cells.iter().map(|it| signed_cents(it)).sum::<Result<_, _>>();
+    sum.ok().filter(|_| cells.len() > 1).map_or_else(|| cells.join(" + "), dollars)
 }
 
 /// None of its own amounts is pay.
@@ -66,7 +102,7 @@ pub fn join(tables: &[Table]) -> Result<Export, ImportError> {
     let all = payments.values().filter(|it| it.currency.eq_ignore_ascii_case("usd")).map(|it| it.sums).sum();
     let other = |table: &Table| Skipped::new(Place { file: table.file.clone(), row: 1 }, OTHER_FILE);
     let mut skipped = Vec::from_iter(tables.iter().filter(|it| !is_ubers(it) && !it.rows.is_empty()).map(other));
-    skipped.extend(trips.iter().flat_map(|sheet| sheet.table.skipped()));
+    skipped.extend(trips.iter().flat_map(|sheet| strays::skipped(sheet.table, &plain_recipe())));
     let jobs = uber_matching::jobs(read_legs(&trips, &mut skipped), payments.clone());
     let claimed = HashSet::<_>::from_iter(jobs.iter().flat_map(|job| &job.payments).map(|it| it.at));
     for tip in payments.values().filter(|it| it.sums.tips != 0 && it.sums.fares == 0 && !claimed.contains(&it.at)) {
@@ -74,36 +110,32 @@ pub fn join(tables: &[Table]) -> Result<Export, ImportError> {
         skipped.push(Skipped::new(place, "it is a tip whose trip cannot be found"));
     }
 
-    let mut table = Table::new("", HEADER.split(' ').map(String::from).collect());
+    let added = added_columns(&trips);
+    let is_taken = |heading: &str| HEADER.split(' ').any(|it| it.eq_ignore_ascii_case(heading));
+    let renamed = added.iter().map(|&it| if is_taken(it) { format!("{it} (added)") } else { it.clone() });
+    let mut table = Table::new("", HEADER.split(' ').map(String::from).chain(renamed).collect());
     let (mut by_row, mut spans) = (Vec::new(), Vec::new());
     let mut busy_until = i64::MIN;
     for job in &jobs {
         let work = Work::of(&job.legs, busy_until);
         busy_until = work.end;
         if let Some(reason) = objection(job) {
-            skipped.extend(job.legs.iter().map(|leg| Skipped::new(leg.place.clone(), &reason)));
+            skipped.extend(job.legs.iter().map(|leg| Skipped::new(leg.row.place.clone(), &reason)));
         } else {
-            table.rows.push(Row { place: job.legs[0].place.clone(), cells: cells(job, &work) });
+            let cells = cells(job, &work).into_iter().chain(added.iter().map(|it| added_cell(job, it)));
+            table.push(job.legs[0].row.place.clone(), table.header.len(), cells.map(Cow::from).enumerate());
             by_row.push(sum(&job.payments));
             let since = |end: i64| (end - work.start).clamp(0, u32::MAX.into()) as u32;
             let lengths = job.legs.iter().map(|leg| since(leg.dropped_off));
             spans.push(Span {
                 seconds: since(work.end),
                 shortest_leg_s: lengths.min().filter(|_| job.legs.len() > 1),
-                places: job.legs.iter().map(|leg| leg.place.clone()).collect(),
+                places: job.legs.iter().map(|leg| leg.row.place.clone()).collect(),
             });
         }
     }
     let recipe = recipe(&table);
-    Ok(Export {
-        untold: recipe.clone(),
-        recipe,
-        table,
-        skipped,
-        payments: Some((all, by_row)),
-        spans: Some(spans),
-        original: Original::default(),
-    })
+    Ok(Export { skipped, payments: Some((all, by_row)), spans: Some(spans), ..Export::new(table, recipe) })
 }
 
 fn sum(payments: &[Payment]) -> Sums {
@@ -153,7 +185,8 @@ fn leg<'a>(sheet: &Sheet<'a>, row: &'a Row) -> Result<Leg<'a>, String> {
     }
     let is_delivery = sheet.has(&["courier"]);
     Ok(Leg {
-        place: &row.place,
+        table: sheet.table,
+        row,
         requested,
         began,
         picked_up,
@@ -234,9 +267,13 @@ fn cells(job: &Job, work: &Work) -> Vec<String> {
     ]
 }
 
+fn plain_recipe() -> Recipe {
+    embedded(include_str!("../../recipes/uber.json"))
+}
+
 /// Some years' exports name no city, or have no time in UTC.
 fn recipe(table: &Table) -> Recipe {
-    let mut recipe: Recipe = embedded(include_str!("../../recipes/uber.json"));
+    let mut recipe = plain_recipe();
     if table.filled("start_utc").len() < table.rows.len() {
         recipe.fields.entry("started_at".into()).or_default().zone = Some(String::new());
     }

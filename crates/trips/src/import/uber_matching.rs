@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use super::Place;
+use super::table::{Row, Table};
 use super::uber_payments::Payment;
 
 /// An order may be dated this long after a courier accepted it.
@@ -16,7 +16,8 @@ const LONGEST_LEAD_S: i64 = 3600;
 
 /// One row of a table of trips. Times are seconds on the local clock.
 pub struct Leg<'a> {
-    pub place: &'a Place,
+    pub table: &'a Table,
+    pub row: &'a Row,
     pub requested: i64,
     /// The request, or the pickup if that came first: a reserved ride's request bears the time it was booked for.
     pub began: i64,

@@ -19,7 +19,7 @@ pub struct Files {
     pub unwanted: String,
     /// The headings under which each column has been seen.
     columns: HashMap<String, Vec<String>>,
-    /// Fits the headings of the times and amounts in a list of trips.
+    /// Fits the headings that Uber gives its other times, amounts and flags in a list of trips.
     pub own: String,
     pub completed: Vec<String>,
     /// Fits a line of a delivery's payment: its category, a space and its classification.
@@ -44,6 +44,15 @@ impl<'a> Sheet<'a> {
 
     pub fn has(&self, columns: &[&str]) -> bool {
         columns.iter().all(|column| self.at.contains_key(column))
+    }
+
+    /// Its heading for a column.
+    pub fn heading(&self, column: &str) -> Option<&'a String> {
+        self.at.get(column).map(|&at| &self.table.header[at])
+    }
+
+    pub fn reads(&self, heading: &str) -> bool {
+        self.at.values().any(|&at| self.table.header[at] == heading)
     }
 
     pub fn is_trips(&self) -> bool {
@@ -73,7 +82,7 @@ impl<'a> Sheet<'a> {
 
     /// Empty if there is no such column.
     pub fn cell(&self, row: &'a Row, column: &str) -> &'a str {
-        self.at.get(column).and_then(|&at| row.cells.get(at)).map_or("", String::as_str)
+        self.at.get(column).map_or("", |&at| row.cells.get(at))
     }
 }
 

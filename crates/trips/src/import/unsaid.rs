@@ -1,5 +1,6 @@
 //! What a driver has yet to say before their rows can be read.
 
+use super::consent::Inference;
 use super::recipe::OPTIONAL;
 use super::{ImportError, Recipe, Source, Table, nights, services, swapped_dates, totals, twelve_hours, zones};
 use crate::own::columns::{COLUMNS, STARTED_AT};
@@ -40,7 +41,7 @@ pub fn all<'a>(table: &Table, recipe: &'a Recipe) -> Vec<(&'a str, String)> {
         if source.lacks_unit(table, field) {
             unsaid.push((field, format!("the unit of {field}")));
         }
-        if source.zone.as_deref() == Some("") && recipe.column(recipe.timed()).is_some() {
+        if source.zone.as_deref() == Some("") && recipe.has(recipe.timed()) {
             unsaid.push((field, "the time zone".into()));
         }
     }
@@ -72,7 +73,8 @@ fn open_answers(table: &Table, recipe: &Recipe) -> Vec<&'static str> {
 
 /// Whether nothing is open, and the table has every column that the recipe cannot do without.
 pub fn check(table: &Table, recipe: &Recipe) -> Result<(), ImportError> {
-    let is_known = |name: &str| needed().chain(OPTIONAL).chain(ANSWERS).any(|it| it == name);
+    let answers = || ANSWERS.into_iter().chain(Inference::ALL.map(Inference::key));
+    let is_known = |name: &str| needed().chain(OPTIONAL).chain(answers()).any(|it| it == name);
     if let Some(unknown) = recipe.fields.keys().find(|name| !is_known(name)) {
         return Err(ImportError::UnknownField(unknown.clone()));
     }

@@ -11,7 +11,7 @@ use super::amount::{amount_in, own_parts, unit_called};
 use super::remarks::is_telling;
 use super::table::Row;
 use super::totals::EARNED;
-use super::{Recipe, Source, Table, dates, inert};
+use super::{Recipe, Source, Table, agreeing, inert};
 use crate::text::clock::{respelt, time_of_day};
 use crate::text::pattern;
 use crate::text::words::{
@@ -38,6 +38,8 @@ pub struct Question {
     /// If it seems to be the trip's length, the first row whose start and end disagree with it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub differs_in: Option<usize>,
+    /// Whether it says otherwise than the date or the city that is read.
+    pub contradicts: bool,
 }
 
 /// Those that the recipe neither reads nor has been told to ignore.
@@ -51,18 +53,22 @@ pub fn unused<'a>(table: &'a Table, recipe: &Recipe) -> Vec<&'a String> {
 
 /// What must be answered before anything is saved.
 pub fn questions(table: &Table, recipe: &Recipe) -> Vec<Question> {
-    let asked = pattern(&recipe.asked);
+    let known = recipe.known.as_deref().map(pattern);
+    let is_pay = |heading: &str| ["tip_cents", "bonus_cents"].iter().any(|it| says(heading, it));
+    let is_asked = |heading: &&String| known.as_ref().is_none_or(|it| !it.is_match(heading)) || is_pay(heading);
     let question = |heading: &String| {
         let column = Column { table, recipe, heading, cells: table.filled(heading) };
         let first = column.cells.first()?;
-        let field = column.choice().or_else(|| column.other_use())?;
+        let contradicted = agreeing::contradicted(table, recipe, heading);
+        let field = contradicted.or_else(|| column.choice()).or_else(|| column.other_use())?;
         let differing = if recipe.column("duration_s") == Some(heading) { column.uncounted_length() } else { None };
         let undone = column.cells.iter().find(|it| looks(it, "undone"));
         let telling = undone.or_else(|| column.cells.iter().find(|it| looks(it, "something"))).unwrap_or(first);
         let sample = differing.map_or(*telling, |row| table.cell(row, heading)).into();
-        Some(Question { column: heading.clone(), field, sample, differs_in: differing.map(|row| row.place.row) })
+        let differs_in = differing.map(|row| row.place.row);
+        Some(Question { column: heading.clone(), field, sample, differs_in, contradicts: contradicted.is_some() })
     };
-    unused(table, recipe).into_iter().filter(|it| asked.is_match(it)).filter_map(question).collect()
+    unused(table, recipe).into_iter().filter(is_asked).filter_map(question).collect()
 }
 
 struct Column<'a> {
@@ -123,9 +129,6 @@ impl<'a> Column<'a> {
 
     /// The field that it most likely belongs to, if it is none of those.
     fn other_use(&self) -> Option<&'static str> {
-        if dates::contradicts(self.table, self.recipe, self.heading) {
-            return Some("started_on");
-        }
         if inert::is_inert(self.heading, &self.cells, self.table.rows.len()) {
             return None;
         }
@@ -230,7 +233,7 @@ impl<'a> Column<'a> {
             || looks(first, "us_money")
             || self.says("remarks") && !is_telling(first);
         let is_varied = different.len() == self.cells.len() || different.len() > MOST_STATUSES;
-        let has_marks = ["mark", "yes", "no"].iter().any(|it| self.any(it));
+        let has_marks = ["mark", "remark", "yes", "no"].iter().any(|it| self.any(it));
         let are_names = (is_uniform || is_varied)
             && !has_marks
             && (self.says("describes") || self.says("state") || self.is_label());

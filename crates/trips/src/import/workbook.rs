@@ -16,7 +16,7 @@ use zip::ZipArchive;
 
 use super::marks::{Mark, Marks};
 use super::{ImportError, workbook_xml};
-use crate::text::clock::respelt;
+use crate::text::clock::{respelt, time_of_day};
 use crate::text::header::FEWEST_COLUMNS;
 use crate::text::pattern;
 use crate::text::words::{CELLS, looks};
@@ -29,6 +29,7 @@ const MOST_COLUMNS: u32 = 104;
 const DAY_S: u64 = 86_400;
 /// A time that is so few days from Excel's first has no date.
 const DATELESS_DAYS: u64 = 60;
+const UNCALCULATED: &str = "#FORMULA!";
 
 static LITERALS: LazyLock<Regex> = LazyLock::new(|| pattern(&CELLS.formats.literals));
 static REWRITES: LazyLock<Vec<(Regex, &str)>> =
@@ -54,7 +55,9 @@ pub fn sheet_as_csv(bytes: &[u8], wanted: Option<&str>) -> Result<(String, Marks
     let is_uncalculated = workbook_xml::is_uncalculated(bytes).ok_or(ImportError::Workbook)?;
     for (index, sheet) in workbook.sheets_metadata().to_vec().into_iter().enumerate() {
         if sheet.typ == SheetType::WorkSheet {
-            let (cells, marks) = cells(&mut workbook, &sheet.name, is_uncalculated, &mut room)?;
+            let arrays = workbook_xml::arrays(bytes, index).ok_or(ImportError::Workbook)?;
+            let (mut cells, marks) = cells(&mut workbook, &sheet.name, is_uncalculated, &mut room)?;
+            arrays.into_iter().try_for_each(|range| spoil_array(range, is_uncalculated, &mut cells, &mut room))?;
             let is_offered =
                 if sheet.visible == SheetVisible::Visible { !cells.is_empty() } else { has_figures(&cells) };
             sheets.extend(is_offered.then_some((sheet.name, index, cells, marks)));
@@ -95,6 +98,28 @@ fn unmerge(
             marks.merged.insert(row as usize + 1);
         } else {
             cells.insert((row, start.1), text.clone());
+        }
+    }
+    Ok(())
+}
+
+/// The rest of an array is as little worked out as a single formula would be, though only its first cell has one.
+fn spoil_array(
+    [first, last]: [(u32, u32); 2],
+    is_uncalculated: bool,
+    cells: &mut Cells,
+    room: &mut usize,
+) -> Result<(), ImportError> {
+    if !is_uncalculated && cells.get(&first).is_none_or(|it| it != UNCALCULATED) {
+        return Ok(());
+    }
+    for row in first.0..=last.0.min(cells.last_key_value().map_or(0, |(at, _)| at.0)) {
+        for column in first.1..=last.1.min(MOST_COLUMNS - 1) {
+            *room = room.checked_sub(UNCALCULATED.len()).ok_or(ImportError::LargeWorkbook)?;
+            let cell = cells.entry((row, column)).or_default();
+            if cell.is_empty() || looks(cell, "digit") && (!looks(cell, "something") || time_of_day(cell) == Some(0)) {
+                *cell = UNCALCULATED.into();
+            }
         }
     }
     Ok(())
@@ -148,7 +173,7 @@ fn cells(
             || matches!(&cell.value, DataRef::String(it) if it == "0")
             || matches!(&cell.value, DataRef::DateTime(it) if it.as_f64() == 0.0);
         if cell.formula.is_some() && (cell.value == DataRef::Empty || is_uncalculated && is_zero) {
-            put(cell.pos, "#FORMULA!".into())?;
+            put(cell.pos, UNCALCULATED.into())?;
         }
     }
     Ok((cells, marks))

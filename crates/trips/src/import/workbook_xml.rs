@@ -96,18 +96,48 @@ pub fn add_marks(workbook: &[u8], sheet: usize, marks: &mut Marks) -> Option<()>
         visit(workbook, &comments, &["comment"], |_, it| _ = marks.noted.insert(*rows_of(it.get("ref")).start()))?;
     }
     add_cell_marks(workbook, &part, marks)?;
-    visit(workbook, &part, &["sheetFormatPr", "row", "conditionalFormatting", "cfRule"], |name, it| match name {
-        "sheetFormatPr" => usual_height = it.get("defaultRowHeight").parse().unwrap_or(usual_height),
-        "row" => {
-            row = it.get("r").parse().unwrap_or(row + 1);
-            marks.hidden.extend(
-                (it.is_set("hidden") || it.get("ht").parse().unwrap_or(usual_height) < LEAST_HEIGHT).then_some(row),
-            );
+    // The newer form gives a rule's ranges after it, as the text of an element.
+    let (mut has_rule, mut is_in_ranges) = (false, false);
+    let names =
+        ["sheetFormatPr", "row", "conditionalFormatting", "dataValidation", "sparkline", "cfRule", "sqref", TEXT];
+    visit(workbook, &part, &names, |name, it| {
+        match name {
+            "sheetFormatPr" => usual_height = it.get("defaultRowHeight").parse().unwrap_or(usual_height),
+            "row" => {
+                row = it.get("r").parse().unwrap_or(row + 1);
+                let is_flat = it.get("ht").parse().unwrap_or(usual_height) < LEAST_HEIGHT;
+                marks.hidden.extend((it.is_set("hidden") || is_flat).then_some(row));
+            }
+            "cfRule" => has_rule |= !SCALES.contains(&it.get("type")),
+            "sqref" => is_in_ranges = true,
+            TEXT if std::mem::take(&mut is_in_ranges) => ranges = it.get(TEXT).into(),
+            TEXT => {}
+            _ => (ranges, has_rule) = (it.get("sqref").into(), false),
         }
-        "conditionalFormatting" => ranges = it.get("sqref").into(),
-        _ if SCALES.contains(&it.get("type")) => {}
-        _ => marks.ruled.extend(std::mem::take(&mut ranges).split_whitespace().map(rows_of)),
+        if has_rule {
+            marks.ruled.extend(std::mem::take(&mut ranges).split_whitespace().map(rows_of));
+        }
     })
+}
+
+/// The first and the last cell of each formula that fills several, by row and column from 0. Only the first has the formula.
+pub fn arrays(workbook: &[u8], sheet: usize) -> Option<Vec<[(u32, u32); 2]>> {
+    let place = |cell: &str| {
+        let row: u32 = cell.trim_start_matches(|it: char| !it.is_ascii_digit()).parse().ok()?;
+        Some((row.checked_sub(1)?, column_of(cell.trim_start_matches('$'))? as u32))
+    };
+    let mut found = Vec::new();
+    visit(workbook, &part_of(workbook, sheet)?, &["f"], |_, it| {
+        let range = it.get("ref").split_once(':').filter(|_| matches!(it.get("t"), "array" | "dataTable"));
+        found.extend(range.and_then(|(first, last)| Some([place(first)?, place(last)?])));
+    })?;
+    Some(found)
+}
+
+/// From 0, if a cell's name has one.
+fn column_of(cell: &str) -> Option<usize> {
+    let letters = cell.bytes().take(3).take_while(u8::is_ascii_uppercase);
+    letters.fold(0, |number, letter| 26 * number + usize::from(letter - b'@')).checked_sub(1)
 }
 
 /// Takes note of one element of a text whose parts have fonts of their own.
@@ -142,12 +172,13 @@ fn gradients(workbook: &[u8]) -> Vec<bool> {
 fn add_cell_marks(workbook: &[u8], part: &str, marks: &mut Marks) -> Option<()> {
     let (strings, gradients) = (string_marks(workbook), gradients(workbook));
     let (mut place, mut is_shared) = ((0, usize::MAX), false);
-    visit(workbook, part, &["row", "c", "r", "strike", TEXT], |name, it| match name {
+    visit(workbook, part, &["row", "c", "r", "strike", "extLst", TEXT], |name, it| match name {
+        // What follows is no cell's.
+        "extLst" => (place, is_shared) = ((place.0, usize::MAX), false),
+        "r" | "strike" if place.1 == usize::MAX => {}
         "row" => place = (it.get("r").parse().unwrap_or(place.0 + 1), usize::MAX),
         "c" => {
-            let letters = it.get("r").bytes().take(3).take_while(u8::is_ascii_uppercase);
-            let number = letters.fold(0, |number, letter| 26 * number + usize::from(letter - b'@'));
-            place.1 = number.checked_sub(1).unwrap_or(place.1.wrapping_add(1));
+            place.1 = column_of(it.get("r")).unwrap_or(place.1.wrapping_add(1));
             is_shared = it.get("t") == "s";
             if it.get("s").parse().is_ok_and(|style: usize| gradients.get(style) == Some(&true)) {
                 marks.cells.entry(place).or_default().is_patterned = true;

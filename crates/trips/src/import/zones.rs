@@ -9,7 +9,7 @@ use regex::Regex;
 
 use super::row::{Fault, RowReader};
 use super::table::Row;
-use super::{Recipe, Table};
+use super::{Recipe, Table, ranges};
 use crate::text::clock::{Hint, Order, Written, instant, own_offset, timestamp, wall_text};
 use crate::text::words::{says, usual_name};
 use crate::text::{embedded, pattern};
@@ -21,12 +21,12 @@ const SEASONS: [&str; 2] = ["2024-01-01 12:00", "2024-07-01 12:00"];
 static ZONES: LazyLock<HashMap<String, Vec<String>>> =
     LazyLock::new(|| embedded(include_str!("../../recipes/zones.json")));
 
-/// A time, and then the name of a zone, or an offset that cannot be the end of a range.
+/// A time, and then the name of a zone, or an offset.
 static ZONED: LazyLock<Regex> = LazyLock::new(|| {
     pattern(concat!(
         r"(?i)^(.*?\d(?::\d\d(?:\.\d+)?(?: ?[ap]\.?m\.?)?| ?[ap]\.?m\.?)) ?\(?(?:",
         r"((?:[ecmph]|ak)[sd]?t|(?:eastern|central|mountain|pacific)(?: standard| daylight)?(?: time)?)",
-        r"|(?:utc|gmt) ?(?:([+-]\d\d?)(?::?([03]0))?)?|([+-]\d\d)([03]0)(?: utc)?|z)\)?(?: \(.*\))?$",
+        r"|(?:utc|gmt) ?(?:([+-]\d\d?)(?::?([03]0))?)?|([+-]\d\d):?([03]0)(?: utc)?|z)\)?(?: \(.*\))?$",
     ))
 });
 static IN_UTC: LazyLock<Regex> = LazyLock::new(|| pattern(r"(?i)^(.*\d:\d\d(?:\.\d+)?) ?(Z|UTC|\+00:?00( UTC)?)$"));
@@ -35,20 +35,23 @@ static IN_UTC: LazyLock<Regex> = LazyLock::new(|| pattern(r"(?i)^(.*\d:\d\d(?:\.
 /// after local times too, and so under a heading that says local it means nothing. Returns whether there were any.
 pub fn take_from_cells(table: &mut Table) -> bool {
     let mut has_any = false;
-    let are_local = Vec::from_iter(table.header.iter().map(|it| says(it, "local") && !says(it, "utc")));
-    for row in &mut table.rows {
-        for (at, (cell, &is_local)) in row.cells.iter_mut().zip(&are_local).enumerate() {
-            let may_end_in_one = cell.contains(':') && cell.contains(['T', 't', 'Z', 'z', 'C', 'c', '+', '-']);
-            if !may_end_in_one {
-                continue;
-            }
-            if is_local && let Some(parts) = IN_UTC.captures(cell) {
-                (*cell, has_any) = (parts[1].into(), true);
-            } else if let Some((time, zone)) = split(cell).filter(|_| own_offset(cell).is_none()) {
-                table.zones.insert((row.place.row, at), zone);
-                (*cell, has_any) = (time, true);
-            }
+    let may_end_in_one = |cell: &str| cell.contains(':') && cell.contains(['T', 't', 'Z', 'z', 'C', 'c', '+', '-']);
+    for (at, heading) in table.header.clone().iter().enumerate() {
+        if !table.filled(heading).into_iter().any(may_end_in_one) {
+            continue;
         }
+        let is_local = says(heading, "local") && !says(heading, "utc");
+        let (has_ranges, mut zones) = (ranges::has_ranges(table, heading), Vec::new());
+        has_any |= table.rewrite(at, |row, cell| {
+            if is_local && let Some(parts) = IN_UTC.captures(cell) {
+                return Some(parts[1].into());
+            }
+            let may_be_range = || has_ranges && ranges::halves(cell).is_some();
+            let (time, zone) = split(cell).filter(|_| own_offset(cell).is_none() && !may_be_range())?;
+            zones.push(((row.place.row, at), zone));
+            Some(time)
+        });
+        table.zones.extend(zones);
     }
     has_any
 }
@@ -72,7 +75,8 @@ fn split(cell: &str) -> Option<(String, Written)> {
     Some((parts[1].into(), zone))
 }
 
-fn city_in<'a>(table: &Table, recipe: &'a Recipe, row: &'a Row) -> Option<&'a str> {
+/// A row's city, by the driver's name for it.
+pub fn city_in<'a>(table: &Table, recipe: &'a Recipe, row: &'a Row) -> Option<&'a str> {
     let name = Some(recipe.cell(table, row, "city")).filter(|it| !it.is_empty());
     Some(recipe.renamed(name.or(recipe.fields.get("city")?.value.as_deref())?))
 }
@@ -80,6 +84,56 @@ fn city_in<'a>(table: &Table, recipe: &'a Recipe, row: &'a Row) -> Option<&'a st
 fn zone_of(city: &str) -> Option<&'static str> {
     let city = usual_name("city", city)?;
     ZONES.iter().find(|(_, cities)| cities.iter().any(|it| it == city)).map(|(zone, _)| zone.as_str())
+}
+
+/// Whose clock a row's times are put on.
+#[derive(Clone, Copy)]
+pub enum Clock<'a> {
+    /// That of a zone which the row or the driver names.
+    Named(&'a str),
+    /// That of the row's city. It takes the driver's word to move a time there.
+    OfCity(&'a str),
+}
+
+impl<'a> Clock<'a> {
+    /// The driver has one zone for the whole file, so it does not move a time out of the city that its own row names.
+    pub fn of(RowReader { table, row, recipe }: RowReader<'a>) -> Option<Self> {
+        let start = &recipe.fields["started_at"];
+        if let Some(zone) = start.zone_column.as_ref().map(|it| table.cell(row, it)).filter(|it| !it.is_empty()) {
+            return Some(Self::Named(zone));
+        }
+        let given = start.zone.as_deref()?;
+        let of_city = || city_in(table, recipe, row).and_then(zone_of);
+        if !start.is_zone_told {
+            return Some(Self::OfCity(of_city().filter(|_| !given.is_empty()).unwrap_or(given)));
+        }
+        let is_other = |&zone: &&str| {
+            // UTC says nothing of where a trip was.
+            let is_placed =
+                || claims(table, recipe, row).any(|it| recipe.has_several_zones || it != Written::Offset(0));
+            zone != given && is_placed() && offsets(zone) != offsets(given)
+        };
+        let other = recipe.column("city").filter(|_| !recipe.own_columns).and_then(|_| of_city()).filter(is_other);
+        Some(other.map_or(Self::Named(given), Self::OfCity))
+    }
+
+    pub fn zone(self) -> &'a str {
+        let (Self::Named(zone) | Self::OfCity(zone)) = self;
+        zone
+    }
+}
+
+/// The offsets and the zones that a row's times come with.
+fn claims(table: &Table, recipe: &Recipe, row: &Row) -> impl Iterator<Item = Written> {
+    ["started_at", "ended_at", "started_on"].into_iter().filter_map(|it| recipe.column(it)).filter_map(|column| {
+        let taken_out = table.zones.get(&(row.place.row, table.find(column)?)).copied();
+        taken_out.or_else(|| own_offset(table.cell(row, column)).map(Written::Offset))
+    })
+}
+
+/// In winter and in summer.
+fn offsets(zone: &str) -> [Option<i64>; 2] {
+    SEASONS.map(|it| Some(timestamp(it, Order::Month, Hint::Zone(zone)).ok()?.offset_minutes().into()))
 }
 
 /// A trip's start on its driver's clock, where its row names a zone of its own. One that is not its city's is the phone's or a
@@ -106,13 +160,19 @@ pub fn local_start(RowReader { table, row, recipe }: &RowReader, trip: &Trip) ->
     Err(Fault::from(why).under(Some(column), "started_at"))
 }
 
+/// Whether a table's cities are in several zones, as far as those are known. Any other city may be anywhere.
+pub fn are_several(table: &Table, recipe: &Recipe) -> bool {
+    let cities = BTreeSet::from_iter(table.rows.iter().filter_map(|row| city_in(table, recipe, row)));
+    BTreeSet::from_iter(cities.into_iter().map(zone_of)).len() > 1
+}
+
 /// The zones of a table's cities, if it has some and all are known.
 pub fn of_cities(table: &Table, recipe: &Recipe) -> Option<BTreeSet<&'static str>> {
     let cities = BTreeSet::from_iter(table.rows.iter().filter_map(|row| city_in(table, recipe, row)));
     cities.into_iter().map(zone_of).collect::<Option<BTreeSet<_>>>().filter(|it| !it.is_empty())
 }
 
-/// Whether all starts are as the driver's clock showed them. The pool keeps only that, so the zone then moves no trip.
+/// Whether no start has an offset. The zone then moves only a time that names another region.
 pub fn are_on_the_clock(table: &Table, recipe: &Recipe) -> bool {
     let has_offset =
         |row| [recipe.timed(), "started_on"].iter().any(|it| own_offset(recipe.cell(table, row, it)).is_some());
@@ -126,12 +186,7 @@ pub fn are_foreign(table: &Table, recipe: &Recipe) -> bool {
         let offset = own_offset(recipe.cell(table, row, recipe.timed())).filter(|&it| it != 0)?;
         Some((city_in(table, recipe, row)?, offset))
     };
-    let is_foreign = |(city, offset)| {
-        zone_of(city).is_some_and(|zone| {
-            let mut own = SEASONS.iter().flat_map(|it| timestamp(it, Order::Month, Hint::Zone(zone)));
-            own.all(|it| i64::from(it.offset_minutes()) != offset)
-        })
-    };
+    let is_foreign = |(city, offset)| zone_of(city).is_some_and(|zone| !offsets(zone).contains(&Some(offset)));
     recipe.guessed
         && recipe.fields.get("started_at").is_some_and(|it| it.zone.is_none() && it.zone_column.is_none())
         && BTreeSet::from_iter(table.rows.iter().filter_map(claim)).into_iter().any(is_foreign)

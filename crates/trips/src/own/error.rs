@@ -83,7 +83,7 @@ impl ReadError {
         match problem {
             Problem::NotInRange { text, .. } => !is_whole_number(text),
             Problem::Trip(error) => matches!(error, TripError::BadTimestamp(_)),
-            Problem::NotText => true,
+            Problem::NotText | Problem::Padded(_) => true,
             Problem::Empty | Problem::NotDollars => false,
         }
     }
@@ -103,6 +103,11 @@ pub enum Problem {
     Empty,
     #[error("it is not UTF-8 text")]
     NotText,
+    #[error(
+        "{0:?} has a space beside it, which would make another driver; take the spaces out, and if trips were loaded with \
+         them, first withdraw that id, spaces and all"
+    )]
+    Padded(String),
     #[error("the pay is not in US dollars")]
     NotDollars,
     #[error("{text:?} is not a whole number from {min} to {max}")]

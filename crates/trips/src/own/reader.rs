@@ -115,9 +115,15 @@ impl Reader {
             if self.needs_driver && driver_id.trim().is_empty() {
                 return Err(ReadError::Value { place: record.place, column: "driver_id", problem: Problem::Empty });
             }
+            // Trimming would give another key to a driver who was loaded with the spaces.
+            if self.needs_driver && driver_id.trim() != driver_id {
+                let problem = Problem::Padded(driver_id.into());
+                return Err(ReadError::Value { place: record.place, column: "driver_id", problem });
+            }
+            let driver_id = driver_id.trim();
             let ended = self.current.take_if(|run| run.driver_id != driver_id);
             let run = self.current.get_or_insert_with(|| Run {
-                driver_id: driver_id.into_owned(),
+                driver_id: driver_id.into(),
                 first_row: self.rows_read,
                 rows: 0,
                 trips: Ok(Vec::new()),

@@ -67,7 +67,7 @@ pub enum Hint<'a> {
 }
 
 /// The zone that followed a time in its cell.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub enum Written {
     /// Minutes ahead of UTC.
     Offset(i64),

@@ -28,6 +28,8 @@ pub struct Cells {
     pub rewrites: Vec<(String, String)>,
     /// The names of each.
     pub months: Vec<Vec<String>>,
+    /// The same, from Monday on.
+    pub weekdays: Vec<Vec<String>>,
     pub formats: Formats,
 }
 

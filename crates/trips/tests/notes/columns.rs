@@ -83,10 +83,8 @@ fn one_odd_cell_is_asked_about_and_its_trip_is_saved_once_it_is_corrected() {
         ("2024-06-31,19:30,25,4,9,1", "Date", "2024-06-30"),
         ("2024-06-30,19:3o,25,4,9,1", "Time", "19:30"),
     ] {
-        let mut export = open(&[&good, row], json!({}));
-        assert_eq!(odd_cells(import(&export, &schema())), [(22, column.into())]);
-        export.correct(22, column, text).unwrap();
-        assert_eq!(earned(&import(&export, &schema()).unwrap().trips)[20], 1000);
+        assert_eq!(odd_cells(read(&[&good, row], json!({}))), [(22, column.into())]);
+        assert_eq!(earned(&trips(&[&good, row], json!({"cells": [[22, column, text]]})))[20], 1000);
         assert_eq!(trips(&[&good, row], json!({"leave_out": {"value": "1"}})).len(), 20);
     }
 }
@@ -136,7 +134,7 @@ fn ubers_list_of_trips_is_read_with_the_pay_that_its_driver_adds_and_never_with_
 fn a_title_may_name_a_town_that_is_called_like_a_currency() {
     let open = |title: &str| {
         let text = format!("\"{title}\"\n{HEADINGS}\n2024-06-13,19:30,25,4,8");
-        Export::open(vec![("notes.csv".into(), text.into())])
+        hear(&[&text], json!({}))
     };
     for title in ["Driving in Sterling", "My earnings in Sterling, VA", "Trips in Canadian County"] {
         assert_eq!(earned(&trips(&[&format!("\"{title}\""), HEADINGS, "2024-06-13,19:30,25,4,8"], json!({}))), [800]);

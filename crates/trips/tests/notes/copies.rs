@@ -1,7 +1,7 @@
 use super::*;
 
 fn all_are_trips() -> Value {
-    json!({"real_trips": {"value": "all"}})
+    json!({"real_trips": {"value": "all"}, "shared_time": {"value": "yes"}})
 }
 
 #[test]
@@ -21,7 +21,8 @@ fn a_stack_keeps_its_length_to_the_second_and_each_trip_is_known_by_its_whole_sp
         {"id": "b", "start_date": "2024-06-15T15:00:01Z", "employer": "lyft"},
         {"id": "c", "start_date": "2024-06-15T15:00:03Z", "duration": 1300},
     ]));
-    let Imported { trips, origin: Origin::Export { traits }, shared_s, .. } = read(&[&argyle], json!({})).unwrap()
+    let Imported { trips, origin: Origin::Export { traits }, shared_s, .. } =
+        read(&[&argyle], all_are_trips()).unwrap()
     else {
         panic!()
     };

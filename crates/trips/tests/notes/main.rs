@@ -2,11 +2,13 @@
 
 mod columns;
 mod copies;
+mod guesses;
 mod services;
 mod times;
+mod workbooks;
 
 use ledgerline_query::{Origin, Schema, Service, Trip};
-use ledgerline_trips::import::{Export, ImportError, Imported, Source, import};
+use ledgerline_trips::import::{Export, ImportError, Imported, Opened, Said, import};
 use serde_json::{Value, json};
 
 const HEADINGS: &str = "Date,Time,Minutes,Miles,Base Pay";
@@ -18,20 +20,22 @@ fn schema() -> Schema {
     Schema::new(vec!["chicago".into(), "toronto".into()], platforms.map(String::from).into()).unwrap()
 }
 
-/// A file, with its driver's city, app and kind of work, and whatever else they say.
-fn open(lines: &[&str], said: Value) -> Export {
-    let mut export = Export::open(vec![("notes.csv".into(), lines.join("\n").into())]).unwrap();
+/// A file, with its driver's city, app and kind of work, and whatever else they say. `cells` are their corrections.
+fn hear(lines: &[&str], said: Value) -> Result<Export, ImportError> {
     let usual = json!({"city": {"value": "chicago"}, "platform": {"value": "uber"}, "service": {"value": "delivery"}});
     let mut fields = usual.as_object().unwrap().clone();
     fields.extend(said.as_object().cloned().unwrap_or_default());
-    for (field, source) in fields {
-        export.tell(field, serde_json::from_value::<Source>(source).unwrap()).unwrap();
-    }
-    export
+    let [corrections, ignored] = ["cells", "ignored"].map(|it| fields.remove(it).unwrap_or(json!([])));
+    let said = json!({"fields": fields, "corrections": corrections, "ignored": ignored});
+    Opened::new(vec![("notes.csv".into(), lines.join("\n").into())], None)?.hear(&serde_json::from_value(said).unwrap())
+}
+
+fn open(lines: &[&str], said: Value) -> Export {
+    hear(lines, said).unwrap()
 }
 
 fn read(lines: &[&str], said: Value) -> Result<Imported, ImportError> {
-    import(&open(lines, said), &schema())
+    import(&hear(lines, said)?, &schema())
 }
 
 fn trips(lines: &[&str], said: Value) -> Vec<Trip> {
@@ -65,6 +69,12 @@ fn doubts(outcome: Result<Imported, ImportError>) -> Vec<(usize, String)> {
     doubts.into_iter().map(|it| (it.row, it.reason)).collect()
 }
 
+/// The open questions about values that their rows do not state, each with those rows.
+fn proposed(outcome: Result<Imported, ImportError>) -> Vec<(&'static str, Vec<usize>)> {
+    let Err(ImportError::Proposals(open)) = outcome else { panic!("{outcome:?}") };
+    open.into_iter().map(|it| (it.key, it.rows.iter().map(|it| it.row).collect())).collect()
+}
+
 /// Argyle's activities, an hour apart, each with how it differs from a ride of $8.
 fn activities(changes: Value) -> String {
     let activity = |(at, change): (usize, &Value)| {
@@ -75,7 +85,9 @@ fn activities(changes: Value) -> String {
             "distance": "4.0", "distance_unit": "miles",
             "income": {"currency": "USD", "pay": "8.00", "tips": change["tips"]},
         });
-        activity.as_object_mut().unwrap().extend(change.as_object().unwrap().clone());
+        let mut others = change.as_object().unwrap().clone();
+        others.retain(|name, _| name != "hour" && name != "tips");
+        activity.as_object_mut().unwrap().extend(others);
         activity
     };
     Value::from_iter(changes.as_array().unwrap().iter().enumerate().map(activity)).to_string()
@@ -97,5 +109,5 @@ fn ubers(products: &[&str], payments: &[&str]) -> Vec<Trip> {
     );
     let headings = "Local Amount,Classification,Category,City Name,Currency Code,Local Timestamp";
     let payments = file("payments.csv", headings, payments, "Chicago,USD,2024-06-13 19:30:05");
-    import(&Export::open(vec![list, payments]).unwrap(), &schema()).unwrap().trips
+    import(&Opened::new(vec![list, payments], None).unwrap().hear(&Said::default()).unwrap(), &schema()).unwrap().trips
 }

@@ -100,7 +100,10 @@ fn a_time_may_name_its_zone() {
         let rows = [format!("{a},25"), format!("{b},35"), format!("{c},20")];
         assert_eq!(times("Timestamp,Minutes", &rows.each_ref().map(String::as_str), in_chicago()), DRIVEN, "{a}");
     }
-    assert_eq!(times("Date,Start,End", &["2024-06-13,8:30 PM ET,8:55 PM"], json!({})), DRIVEN[..1]);
+    assert_eq!(
+        times("Date,Start,End", &["2024-06-13,8:30 PM ET,8:55 PM"], json!({"city_clock": {"value": "yes"}})),
+        DRIVEN[..1]
+    );
     assert_eq!(complaint(&[HEADINGS, "2024-06-13,7:30 CDT,25,4,8"], json!({})), "it does not give clock (AM or PM)");
 }
 

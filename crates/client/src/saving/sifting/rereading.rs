@@ -19,6 +19,8 @@ type Key = [i64; 4];
 enum Likeness {
     /// Other answers about its row give that start. They may give any length and amounts too.
     Answers,
+    /// They give that end. Notes with an end and a length have another start for each answer about the length.
+    End,
     /// The time on a clock of twelve hours, where the date is only the driver's word.
     Dial,
     /// That time, the length and the amounts.
@@ -27,6 +29,8 @@ enum Likeness {
     OneFigure,
     /// All but the order of those numbers.
     BothFigures,
+    /// That time, the day and the month of another year, and the length or the amounts.
+    OtherYear,
 }
 
 impl Likeness {
@@ -34,6 +38,11 @@ impl Likeness {
         let dial = work.start() % (DAY_S / 2);
         match self {
             Self::Answers => once([work.start(), 0, 0, 0]).chain(work.instant().map(|it| [0, it, 0, 0])).collect(),
+            Self::End => vec![[work.end(), 0, 0, 0]],
+            Self::OtherYear => {
+                let date = DateTime::from_timestamp(work.start(), 0).unwrap_or_default();
+                vec![[dial, date.month().into(), date.day().into(), 0]]
+            }
             Self::Dial => vec![[dial, 0, 0, 0]],
             Self::Routine => vec![[dial, work.span(), u16::from_le_bytes(work.amounts()).into(), 0]],
             Self::OneFigure | Self::BothFigures => {
@@ -54,6 +63,9 @@ impl Likeness {
                 keys.extend(once(&0).chain(&traits.rereadings).map(|by| [work.start() + column + by, 0, 0, 0]));
             }
         }
+        if let (Self::End, Some(traits)) = (self, sent.traits) {
+            keys.extend(traits.rereadings.iter().map(|by| [work.end() + by, 0, 0, 0]));
+        }
         keys
     }
 
@@ -66,7 +78,8 @@ impl Likeness {
         let apart = other.start() - work.start();
         match self {
             Self::Answers | Self::Dial => may_share_app && is_imported,
-            Self::Routine => may_share_app && sent.is_typed(),
+            Self::End | Self::Routine => may_share_app && sent.is_typed(),
+            Self::OtherYear => may_share_app && sent.is_typed() && figures.contains(&true) && apart.abs() > DAY_S,
             Self::OneFigure => figures.contains(&true) && (sent.is_typed() || apart == 0 && is_imported),
             Self::BothFigures => {
                 may_share_app && figures == [true; 2] && apart != 0 && (sent.is_typed() || apart % DAY_S == 0)
@@ -89,7 +102,7 @@ impl Likeness {
         let uploads = HashSet::<_>::from_iter(found.iter().map(|it| it.1));
         let lacked = others.iter().filter(|(_, place)| uploads.contains(place)).count();
         let are_enough = match self {
-            Self::Answers | Self::BothFigures => true,
+            Self::Answers | Self::End | Self::BothFigures | Self::OtherYear => true,
             Self::Routine | Self::OneFigure => found.len().min(lacked) >= NO_CHANCE,
             Self::Dial => {
                 let is_odd = |it: &&&Sent| Work(&it.tag).start() % ROUND_S != 0 && twin(it).is_some();
@@ -118,7 +131,8 @@ pub(super) fn reread<P: Copy + Ord + Hash>(unsaved: &[&Sent], others: &[(Work, P
         others.iter().for_each(|other| uploads.entry(other.1).or_default().push(*other));
     }
     let mut found = Vec::from_iter(uploads.values().flat_map(|upload| Likeness::Dial.find(unsaved, upload)));
-    for likeness in [Likeness::Routine, Likeness::OneFigure, Likeness::Answers, Likeness::BothFigures] {
+    use Likeness::*;
+    for likeness in [Routine, OneFigure, OtherYear, End, Answers, BothFigures] {
         found.extend(likeness.find(unsaved, others));
     }
     found

@@ -1,0 +1,134 @@
+//! A column that says again a part of a row's date or its city does no harm only while the two agree.
+
+use std::collections::HashMap;
+use std::sync::LazyLock;
+
+use chrono::{Datelike, NaiveDate, TimeDelta};
+use serde::Deserialize;
+
+use super::nights::DAWN_S;
+use super::swapped_dates::as_meant;
+use super::table::Row;
+use super::{Recipe, Table, zones};
+use crate::text::clock::{Hint, date_in, own_offset, time_of_day, timestamp};
+use crate::text::embedded;
+use crate::text::words::{CELLS, most, says, slug, usual_name, words};
+
+#[derive(Deserialize)]
+struct States {
+    /// By their codes.
+    names: HashMap<String, String>,
+    /// The codes of those that each usual city's drivers work in.
+    cities: HashMap<String, Vec<String>>,
+}
+
+static STATES: LazyLock<States> = LazyLock::new(|| embedded(include_str!("../../recipes/states.json")));
+
+/// The field that a column contradicts, if any.
+pub fn contradicted(table: &Table, recipe: &Recipe, column: &str) -> Option<&'static str> {
+    if contradicts_dates(table, recipe, column) {
+        return Some("started_on");
+    }
+    let is_headed_so = says(column, "us_state");
+    let agrees = |row: &Row| {
+        let cell = table.cell(row, column);
+        // Elsewhere OK is a word, LA a city and Virginia a customer.
+        let state = Some(cell).filter(|it| is_headed_so || it.contains(',')).and_then(state_in)?;
+        let city = usual_name("city", zones::city_in(table, recipe, row)?)?;
+        Some(STATES.cities.get(city)?.contains(state))
+    };
+    let verdicts = Vec::from_iter(table.rows.iter().filter_map(agrees));
+    // A ride may end far away.
+    let mostly_differs = || 2 * verdicts.len() > table.rows.len() && most(&verdicts, |it| !it);
+    let differs = if is_headed_so { verdicts.contains(&false) } else { mostly_differs() };
+    differs.then_some("city")
+}
+
+/// The code of the state that a cell is, or that ends its address.
+fn state_in(cell: &str) -> Option<&'static String> {
+    let place = cell.trim_end_matches(", USA").trim_end_matches(|it: char| it.is_ascii_digit() || " -".contains(it));
+    let last = place.rsplit(',').next()?.trim().trim_start_matches("US-");
+    if last.len() == 2 {
+        return STATES.names.get_key_value(&last.to_uppercase()).map(|(code, _)| code);
+    }
+    let name = Some(last).filter(|it| it.starts_with(char::is_alphabetic)).map(slug)?;
+    STATES.names.iter().find(|(_, own)| **own == name).map(|(code, _)| code)
+}
+
+fn contradicts_dates(table: &Table, recipe: &Recipe, column: &str) -> bool {
+    let dated = if recipe.column("started_on").is_some() { "started_on" } else { recipe.timed() };
+    let is_order_open = recipe.fields.get(dated).is_some_and(|it| it.lacks_unit(table, dated));
+    let differs = |row: &Row| {
+        let cell = Some(table.cell(row, column)).filter(|it| !it.is_empty())?;
+        let part = Part::of(recipe, column, cell)?;
+        Some(!days_of(table, recipe, row)?.any(|day| part.fits(day)))
+    };
+    says(column, "calendar") && !is_order_open && table.rows.iter().any(|row| differs(row) == Some(true))
+}
+
+/// A row's date. After midnight a driver may still count the evening's, and a time with an offset may be dated elsewhere.
+fn days_of(table: &Table, recipe: &Recipe, row: &Row) -> Option<impl Iterator<Item = NaiveDate>> {
+    let (date, start) = (date_of(recipe, recipe.day(table, row))?, recipe.cell(table, row, recipe.timed()));
+    let is_early = time_of_day(start).is_some_and(|it| it < DAWN_S) || own_offset(start) == Some(0);
+    Some(std::iter::once(date).chain(date.pred_opt().filter(|_| is_early)))
+}
+
+fn date_of(recipe: &Recipe, text: &str) -> Option<NaiveDate> {
+    let noon = format!("{} 12:00", date_in(&as_meant(recipe, text)));
+    Some(timestamp(&noon, recipe.date_order(), Hint::Zone("UTC")).ok()?.local().date())
+}
+
+/// Whether a date begins with a weekday that is not its own.
+pub fn has_wrong_weekday(recipe: &Recipe, text: &str) -> bool {
+    let first = text.split(|it: char| !it.is_alphabetic()).next().unwrap_or_default().to_lowercase();
+    let weekday = named(&CELLS.weekdays, &first).filter(|_| named(&CELLS.months, &first).is_none());
+    weekday.and_then(|it| Some(date_of(recipe, text)?.weekday().number_from_monday() != it)) == Some(true)
+}
+
+/// The place, from 1, of the names that a word begins.
+fn named(all: &[Vec<String>], word: &str) -> Option<u32> {
+    let at = all.iter().position(|names| word.len() > 2 && names.iter().any(|it| it.starts_with(word)))?;
+    Some(at as u32 + 1)
+}
+
+/// What a cell says of its row's date.
+#[derive(Default)]
+struct Part {
+    /// Within its century.
+    year: Option<u32>,
+    quarter: Option<u32>,
+    month: Option<u32>,
+    weekday: Option<u32>,
+    /// A day at either end of its week.
+    week: Option<NaiveDate>,
+}
+
+impl Part {
+    /// A number under Day or Week may only count them.
+    fn of(recipe: &Recipe, heading: &str, cell: &str) -> Option<Self> {
+        let text = words(cell.trim_end_matches(".0"));
+        let numbers = Vec::from_iter(text.split(|it: char| !it.is_ascii_digit()).flat_map(str::parse::<u32>));
+        let first = text.split(' ').next()?;
+        let year = numbers.iter().find(|&&it| it > 999).map(|it| it % 100);
+        let small = numbers.iter().copied().find(|&it| it < 100);
+        let is = |what: &str| words(heading).split(' ').any(|it| what.split('|').any(|word| word == it));
+        Some(if let Some(weekday) = named(&CELLS.weekdays, first).filter(|_| !is("month|mo|mes")) {
+            Self { weekday: Some(weekday), ..Self::default() }
+        } else if is("month|mo|mes") && !is("day|día") {
+            Self { year, month: named(&CELLS.months, first).or(small), ..Self::default() }
+        } else if is("quarter") {
+            Self { year, quarter: small, ..Self::default() }
+        } else if is("week|semana") {
+            Self { week: Some(date_of(recipe, cell)?), ..Self::default() }
+        } else {
+            Self { year: year.or(small).filter(|_| is("year|yr|año") && !is("day|día")), ..Self::default() }
+        })
+    }
+
+    fn fits(&self, day: NaiveDate) -> bool {
+        let own = [day.year().unsigned_abs() % 100, day.quarter(), day.month(), day.weekday().number_from_monday()];
+        let said = [self.year, self.quarter, self.month, self.weekday];
+        said.into_iter().zip(own).all(|(said, own)| said.is_none_or(|it| it == own))
+            && self.week.is_none_or(|it| (it - day).abs() <= TimeDelta::days(7))
+    }
+}
