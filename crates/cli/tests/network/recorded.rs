@@ -22,6 +22,10 @@ pub struct Told {
     /// The jobs that were cut short, each with the version and rows that it must come to.
     pub running: Vec<Value>,
     pub verdicts: Vec<Value>,
+    /// A study that had just been admitted.
+    pub begun: Option<String>,
+    /// A standing study's `job`, and its `runs` so far.
+    pub series: Option<Value>,
 }
 
 #[derive(Deserialize)]

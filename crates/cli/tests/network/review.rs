@@ -22,10 +22,10 @@ fn trimmed(seconds: u32) -> String {
 }
 
 /// A command whose lines are read as they come.
-struct Asking(Child, Lines<BufReader<ChildStdout>>);
+pub struct Asking(Child, Lines<BufReader<ChildStdout>>);
 
 impl Asking {
-    fn new(network: &Cooperative, arguments: &[&str]) -> Self {
+    pub fn new(network: &Cooperative, arguments: &[&str]) -> Self {
         let mut command = network.command();
         let mut child = command.args(arguments).args(["--timeout", "180s"]).stdout(Stdio::piped()).spawn().unwrap();
         let lines = BufReader::new(child.stdout.take().unwrap()).lines();
@@ -45,7 +45,7 @@ impl Asking {
     }
 
     #[track_caller]
-    fn held(&mut self) -> String {
+    pub fn held(&mut self) -> String {
         self.next("held")["job"].as_str().unwrap().into()
     }
 
@@ -89,7 +89,7 @@ impl Cooperative {
         drivers.flat_map(|driver| (0..trips).map(move |at| trip(driver, at))).collect()
     }
 
-    fn as_group(&self, group: usize, act: &[&str]) -> Ran {
+    pub fn as_group(&self, group: usize, act: &[&str]) -> Ran {
         let key = self.dir().join(format!("keys/group-{group}.key"));
         self.run(&[&["group", "--key", key.to_str().unwrap()], act].concat())
     }

@@ -1,6 +1,7 @@
 //! A network that an earlier release left, at whatever moment, becomes this release's, and loses nothing.
 
 mod calls;
+mod fourth;
 mod kinds;
 mod previous;
 mod second;

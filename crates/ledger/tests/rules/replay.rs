@@ -24,6 +24,12 @@ fn entries_of_every_kind_lead_to_the_states_that_the_third_release_reached() {
     assert_eq!(replay(Rules(3)), BTreeSet::from_iter(0..34));
 }
 
+#[test]
+fn entries_of_every_kind_lead_to_the_states_that_the_fourth_release_reached() {
+    // None of its ledger's tests had one of this kind taken.
+    assert_eq!(replay(Rules(4)), BTreeSet::from_iter((0..39).filter(|&kind| kind != 36)));
+}
+
 /// Returns the kinds of entry that counted.
 fn replay(release: Rules) -> BTreeSet<u8> {
     let traces = format!("{}/../../fixtures/rules-{release}/traces.xz", env!("CARGO_MANIFEST_DIR"));

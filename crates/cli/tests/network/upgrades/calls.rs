@@ -30,12 +30,12 @@ fn status_after_a_call_under(rules: Rules) -> String {
 
 #[test]
 fn groups_that_have_signed_for_a_later_switch_are_told_its_time_and_not_to_sign() {
-    let status = status_after_a_call_under(Rules(3));
-    assert!(status.contains("switches to rules 4 at 3000-01-01") && !status.contains(ADVICE), "{status}");
+    let status = status_after_a_call_under(Rules(4));
+    assert!(status.contains("switches to rules 5 at 3000-01-01") && !status.contains(ADVICE), "{status}");
 }
 
 #[test]
 fn groups_that_have_signed_for_a_release_that_was_skipped_are_told_to_sign_again() {
-    let status = status_after_a_call_under(Rules(2));
-    assert!(status.contains(ADVICE) && !status.contains("switches to rules 4"), "{status}");
+    let status = status_after_a_call_under(Rules(3));
+    assert!(status.contains(ADVICE) && !status.contains("switches to rules 5"), "{status}");
 }

@@ -62,3 +62,4 @@ macro_rules! left_by {
 
 left_by!(the_second_release, 2);
 left_by!(the_third_release, 3);
+left_by!(the_fourth_release, 4);
