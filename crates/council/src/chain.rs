@@ -229,7 +229,7 @@ impl Application<Context> for Rules {
         let header = Header { height: parent.height + 1, round, parent: parent.digest(), time_ms, stage, ..parent };
         self.pool.rest.proposed(header.height);
         let mut block = Block { header, entries };
-        if !self.conduct.proposing(&mut block) {
+        if !self.conduct.proposing(&mut block) || !self.pool.referee.is_ready_for(&block.entries) {
             return std::future::pending().await;
         }
         let warrant = self.pool.referee.warrant(Work::Block(&block.entries));
@@ -256,7 +256,7 @@ impl Application<Context> for Rules {
         if self.sent.wait_for(has_room).await.is_err() {
             return false;
         }
-        header.stage != Stage::Last || self.closed().await
+        (header.stage != Stage::Last || self.closed().await) && self.pool.referee.is_ready_for(entries)
     }
 }
 

@@ -19,6 +19,11 @@ pub trait Referee: Send + Sync {
         false
     }
 
+    /// Is asked just before this member proposes a block or votes for it. It does neither unless the answer is yes.
+    fn is_ready_for(&self, _entries: &[Bytes]) -> bool {
+        true
+    }
+
     /// Whose entry this is, if its signer can make any number of them, and posts it again until it is in the log.
     /// Such entries give way to others.
     fn claimant(&self, _entry: &[u8]) -> Option<PublicKey> {

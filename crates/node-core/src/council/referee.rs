@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use ledgerline_committee::{PublicKey, Signature, SigningKey};
 use ledgerline_council::Work;
 use ledgerline_ledger::{Accusation, Beacon, Breach, Entry, Item, Network, Rules, Signed, State, Warrant, is_rubbish};
@@ -47,9 +48,14 @@ impl<B> Referee<B> {
 
 impl<B: Beacon + Send + Sync> ledgerline_council::Referee for Referee<B> {
     fn is_rubbish(&self, entry: &[u8]) -> bool {
-        // An earlier release would go on from a block that this node had voted for, and pass over the upgrade in it.
-        let is_unready = |folder: &Folder| wire::is_upgrade(entry) && folder.raise_format().is_err();
-        is_rubbish(&self.network, entry) || self.to_upgrade.as_ref().is_some_and(is_unready)
+        is_rubbish(&self.network, entry)
+    }
+
+    /// An earlier release would go on from a block that this node had voted for, and pass over the upgrade in it. A seat votes only
+    /// once a quorum of this release has answered it, so the folder stays open to the earlier one until then.
+    fn is_ready_for(&self, entries: &[Bytes]) -> bool {
+        let upgrades = || entries.iter().any(|entry| wire::is_upgrade(entry));
+        self.to_upgrade.as_ref().is_none_or(|folder| !upgrades() || folder.raise_format().is_ok())
     }
 
     fn claimant(&self, entry: &[u8]) -> Option<PublicKey> {

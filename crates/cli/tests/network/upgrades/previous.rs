@@ -7,16 +7,17 @@ use std::process::{Child, Command};
 use std::time::Duration;
 
 use ledgerline_cli::local::{self, folders};
-use ledgerline_client::files;
+use ledgerline_client::{Client, files};
 use ledgerline_committee::SigningKey;
 use ledgerline_ledger::{Entry, Resolution, Resolved, Rules};
 use ledgerline_messages::wire;
 use ledgerline_node::Folder;
+use ledgerline_sharing::Seed;
 use tokio::time::timeout;
 
 use super::FORMAT;
 use crate::handoffs::names_in;
-use crate::harness::{PROGRAM, eventually};
+use crate::harness::{PROGRAM, eventually, in_time};
 use crate::recorded::Recorded;
 
 /// This program, started on a folder with the stand-in beside it.
@@ -60,6 +61,23 @@ fn overdue(old: &Recorded, rules: Rules, groups: usize) -> Resolved {
     let key = |group| SigningKey::new(&home.secret(&format!("group-{group}")).unwrap());
     let unsigned = Resolved::new(Resolution::Upgrade { rules, not_before_ms: 1 });
     (0..groups).fold(unsigned, |resolved, group| resolved.signed_by(home.network(), &key(group)))
+}
+
+#[test]
+fn folders_stay_open_to_the_previous_release_until_a_quorum_of_the_council_has_changed() {
+    let old = Recorded::unpack_under(Rules(4), "study").reserved();
+    let upgrade = Entry::from(overdue(&old, Rules::current(), 3));
+    old.start(0..2);
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let (home, key) = (old.network.home(), SigningKey::new(&Seed::fresh()));
+        let client = Client::start(home.network().clone(), &key, None, files::read_hints(&home.hints()));
+        in_time("it has their log", client.replica().until(|now| (now.tip.height > 0).then_some(()))).await;
+        assert!(timeout(Duration::from_secs(8), client.submit(&upgrade)).await.is_err());
+        assert_eq!(old.formats(), [8; 4]);
+        tokio::task::block_in_place(|| old.start(2..3));
+        _ = in_time("the log has the upgrade", client.submit(&upgrade)).await;
+    });
+    eventually("those three have switched", || old.formats() == [FORMAT, FORMAT, FORMAT, 8]);
 }
 
 #[test]
