@@ -283,6 +283,8 @@ pub struct Health {
     pub position: Position,
     /// Whether it has a seat on the council and does not vote yet.
     pub rejoining: bool,
+    /// Whether it has taken a seat there since it started, and knows that its disk is not old.
+    pub has_bearings: bool,
     /// Whether it has any old volume of the public history.
     pub keeps_volumes: bool,
     /// Whether its disk has anything of a seat on a committee.

@@ -26,6 +26,7 @@ use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::{Arc, Mutex, OnceLock};
+use std::time::UNIX_EPOCH;
 
 use ledgerline_client::files::{self, FileError};
 use ledgerline_committee::{PublicKey, SigningKey};
@@ -59,7 +60,9 @@ impl Lock {
     /// Replaces this process with a new run of its command line, which keeps its id and never lets go of the folder.
     pub fn start_again(self) -> io::Error {
         let own = std::env::current_exe().ok().filter(|path| path.metadata().is_ok());
-        self.hand_to(&mut Command::new(own.unwrap_or_else(|| programs::installed().into())))
+        let mut program = Command::new(own.unwrap_or_else(|| programs::installed().into()));
+        // Nobody hands that run the folder, whose `data` may be another by now.
+        self.hand_to(program.env(programs::NO_PREVIOUS, Rules::current().to_string()))
     }
 
     /// Likewise starts the next release's program.
@@ -335,6 +338,12 @@ impl Folder {
     pub fn is_locked(&self) -> bool {
         File::open(self.path.join("lock"))
             .is_ok_and(|file| matches!(file.try_lock_shared(), Err(TryLockError::WouldBlock)))
+    }
+
+    /// When a program last started on the folder, in Unix time.
+    pub fn last_start_ms(&self) -> Option<u64> {
+        let written = self.path.join("lock").metadata().and_then(|lock| lock.modified()).ok()?;
+        written.duration_since(UNIX_EPOCH).ok()?.as_millis().try_into().ok()
     }
 
     /// The id of the last process that had the folder.

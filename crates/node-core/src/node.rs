@@ -47,8 +47,8 @@ pub struct Node {
     /// What it has used of its volunteer's limits.
     pub used: Mutex<Consumption>,
     pub(crate) started: std::time::Instant,
-    /// When this process took the folder over from the previous release's, if it did.
-    pub(crate) took_over_ms: Option<u64>,
+    /// If the previous release's program has handed the folder over: when that last started on it.
+    pub(crate) running_since_ms: Option<u64>,
     /// What others last said when they were asked to dial this node.
     pub reachability: watch::Sender<Reachability>,
     /// Whether it may have any of the archive's fragments.
@@ -61,7 +61,7 @@ impl Node {
         folder: Folder,
         dispatch: Arc<dyn Host>,
         tap: Arc<dyn Tap>,
-        took_over_ms: Option<u64>,
+        running_since_ms: Option<u64>,
     ) -> Result<Arc<Self>, FileError> {
         let (config, network) = (folder.config()?, Arc::new(folder.network()?));
         let keys = folder.keys()?;
@@ -96,7 +96,7 @@ impl Node {
             reachability,
             keeps_fragments,
             started: std::time::Instant::now(),
-            took_over_ms,
+            running_since_ms,
             scheduler,
         }))
     }
@@ -286,6 +286,7 @@ impl Node {
             era: current.state.era(),
             position: current.state.position(),
             rejoining,
+            has_bearings: self.chamber.has_bearings.load(Relaxed),
             keeps_volumes: self.keeps_volumes(&current.state),
             keeps_shares: tenure::is_on_disk(&self.folder),
             keeps_fragments: self.keeps_fragments.load(Relaxed),

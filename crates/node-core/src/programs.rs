@@ -13,6 +13,8 @@ use crate::{Folder, log, storage};
 
 /// Set for a program that the one before it has started, since the time has come.
 pub const IS_DUE: &str = "LEDGERLINE_SWITCH_IS_DUE";
+/// Set for one that is to run no earlier program: by whoever changes all the nodes' at once, or by a node that starts itself again.
+pub const NO_PREVIOUS: &str = "LEDGERLINE_NO_PREVIOUS";
 
 /// The command by which this process was started.
 pub fn installed() -> OsString {

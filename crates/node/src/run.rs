@@ -51,8 +51,9 @@ pub async fn found_drafted(folder: &Folder, draft: &Decree) -> Result<GroupKey, 
 /// When it learns of a decree, or has rested until a month's end, this process runs its command line afresh.
 pub async fn run(folder: Folder) -> Result<Infallible, NodeError> {
     let rules = patiently(async || programs::match_network(&folder).and_then(|()| folder.rules())).await?;
-    let took_over_ms = switch::run_previous(&folder, rules).await?.then(ledgerline_client::now_ms);
-    serve(folder, Arc::new(Untapped), took_over_ms).await
+    let is_handed_over = switch::run_previous(&folder, rules).await?;
+    let running_since_ms = folder.last_start_ms().filter(|_| is_handed_over);
+    serve(folder, Arc::new(Untapped), running_since_ms).await
 }
 
 /// Does as [`run`], with a tap on the node.
@@ -60,7 +61,7 @@ pub async fn run_tapped(folder: Folder, tap: Arc<dyn Tap>) -> Result<Infallible,
     serve(folder, tap, None).await
 }
 
-async fn serve(folder: Folder, tap: Arc<dyn Tap>, took_over_ms: Option<u64>) -> Result<Infallible, NodeError> {
+async fn serve(folder: Folder, tap: Arc<dyn Tap>, running_since_ms: Option<u64>) -> Result<Infallible, NodeError> {
     let mut lock = lock(&folder).await?;
     // Every link is a file, and the usual soft limit is lower than the links that strangers alone may hold.
     let most = getrlimit(Resource::Nofile).maximum;
@@ -72,7 +73,7 @@ async fn serve(folder: Folder, tap: Arc<dyn Tap>, took_over_ms: Option<u64>) -> 
     }
     let (vouch, dispatch) = (patiently(async || folder.checked_vouch()).await?, Arc::<Dispatch>::default());
     patiently(async || folder.claimant()).await?;
-    let node = patiently(async || Node::open(folder.clone(), dispatch.clone(), tap.clone(), took_over_ms)).await?;
+    let node = patiently(async || Node::open(folder.clone(), dispatch.clone(), tap.clone(), running_since_ms)).await?;
     node.tap.started(&node);
     let address = node.config.listens_on();
     let listener = Listener::bind(address).await.map_err(|error| NodeError::Listen(address, error))?;

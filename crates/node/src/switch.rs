@@ -20,7 +20,7 @@ use tokio::time::{sleep, timeout};
 
 pub use self::order::schedule;
 pub(crate) use self::previous::run_previous;
-pub use self::previous::{NO_PREVIOUS, previous_program, serving_program};
+pub use self::previous::{previous_program, serving_program};
 
 const POLL: Duration = Duration::from_secs(2);
 /// For a peer or a program to answer.

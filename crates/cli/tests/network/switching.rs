@@ -64,6 +64,11 @@ fn call_for_the_next_rules(network: &Cooperative) {
     }
 }
 
+fn begin_an_overdue_petition(network: &Cooperative) {
+    let overdue = Resolution::Upgrade { rules: Rules::current().next(), not_before_ms: 1 };
+    fs::write(network.dir().join("petition"), borsh::to_vec(&Resolved::new(overdue)).unwrap()).unwrap();
+}
+
 fn ready(status: &Value) -> usize {
     status["upgrade"]["ready"].as_array().unwrap().len()
 }
@@ -124,6 +129,50 @@ fn a_busy_network_switches_once_enough_are_ready_and_late_nodes_follow_by_themse
     network.run(&["verify", exhibit.to_str().unwrap()]).ok();
 }
 
+/// Nodes 0 to 3 are the council, and 0, 1, 4 and 5 the committee. Only the first two have installed at the groups' time.
+fn the_log_goes_on_once_a_third_councillor(changes_programs: impl FnOnce(&Cooperative, &Installations)) {
+    let programs = Installations::new(6);
+    let mut network = Cooperative::up(&format!("{UNGUARDED} --nodes 4 --committee 4"));
+    network.local("add", "2 --no-council").ok();
+    network.local("leave", "2 3 --shares-only --timeout 180s").ok();
+    let rows = network.synthesize(60, 1);
+    network.load(&rows).ok();
+    network.kill(&Vec::from_iter(0..6));
+    (0..6).for_each(|index| programs.start(&network, index));
+    begin_an_overdue_petition(&network);
+    call_for_the_next_rules(&network);
+    eventually("the log has the time", || network.status()["upgrade"]["due_ms"].is_u64());
+
+    let starts = |index| fs::read_to_string(network.log(index)).unwrap().matches("\"started\"").count();
+    let before = [0, 1].map(starts);
+    (0..2).for_each(|index| programs.install(index, &programs.next()));
+    eventually("two have changed programs", || (0..2).all(|index| starts(index) > before[index]));
+    thread::sleep(Duration::from_secs(20));
+    changes_programs(&network, &programs);
+
+    network.program = programs.next();
+    eventually("the log has the next rules", || {
+        let status = network.run(&["status", "--timeout", "5s"]).lines;
+        status.first().is_some_and(|it| it["rules"] == Rules::current().next().0)
+    });
+    (3..6).for_each(|index| programs.install(index, &programs.next()));
+    assert_eq!(network.totals(), totals(&rows));
+}
+
+#[test]
+fn a_councillor_that_installs_late_needs_no_quorum_of_the_committee() {
+    the_log_goes_on_once_a_third_councillor(|_, programs| programs.install(2, &programs.next()));
+}
+
+#[test]
+fn nor_does_one_that_is_restarted_after_the_time() {
+    the_log_goes_on_once_a_third_councillor(|network, programs| {
+        network.kill(&[2]);
+        programs.install(2, &programs.next());
+        programs.spawn(network, 2);
+    });
+}
+
 #[test]
 fn a_network_whose_log_has_stopped_switches_by_a_file_that_the_groups_sign() {
     let programs = Installations::new(4);
@@ -136,8 +185,7 @@ fn a_network_whose_log_has_stopped_switches_by_a_file_that_the_groups_sign() {
 
     network.program = programs.next();
     fs::remove_file(network.dir().join("checkpoint")).unwrap();
-    let overdue = Resolution::Upgrade { rules: Rules::current().next(), not_before_ms: 1 };
-    fs::write(&petition, borsh::to_vec(&Resolved::new(overdue)).unwrap()).unwrap();
+    begin_an_overdue_petition(&network);
     let sign = |group: usize, more: &[&str]| {
         let key = network.dir().join(format!("keys/group-{group}.key"));
         let (key, petition) = (key.to_str().unwrap(), petition.to_str().unwrap());

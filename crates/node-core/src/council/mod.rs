@@ -13,6 +13,7 @@ mod seats;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex, OnceLock, Weak};
 
 use ledgerline_council::{Config, Convened, Council, Member, Successor};
@@ -41,6 +42,8 @@ pub(crate) struct Chamber {
     outbox: Mutex<Weak<letters::Outbox>>,
     breaches: referee::Breaches,
     ports: ports::Ports,
+    /// Whether this process has learnt that its disk is not old.
+    pub(crate) has_bearings: AtomicBool,
     /// Beats when the seat delivers a fresh block, and when the council's members change.
     pub(crate) pulse: watch::Sender<()>,
 }

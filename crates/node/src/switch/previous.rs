@@ -13,7 +13,7 @@ use ledgerline_committee::SigningKey;
 use ledgerline_ledger::{Resolved, Rules};
 use ledgerline_messages::wire::Follow;
 use ledgerline_net::Endpoint;
-use ledgerline_node_core::programs::{IS_DUE, installed, kept_rules, program_of};
+use ledgerline_node_core::programs::{IS_DUE, NO_PREVIOUS, installed, kept_rules, program_of};
 use ledgerline_node_core::{Folder, NodeError, log, storage};
 use ledgerline_sharing::Seed;
 use tokio::time::sleep;
@@ -25,8 +25,6 @@ use crate::patience::patiently;
 const PARENT: &str = "LEDGERLINE_SUPERVISOR";
 /// How a child exits that has gone on to start its parent's program.
 const HANDS_BACK: i32 = 75;
-/// Set by whoever changes all the nodes' programs at once, so that none waits for the others.
-pub const NO_PREVIOUS: &str = "LEDGERLINE_NO_PREVIOUS";
 /// So many nodes are asked for their state at a time.
 const WITNESSES: usize = 3;
 
