@@ -122,7 +122,7 @@ def main() -> None:
     parser.add_argument("programs", nargs="+", type=Path, help="the releases' programs, the founding one first")
     parser.add_argument("--committee", type=int, default=4)
     parser.add_argument("--seed", type=int, default=1)
-    # Off by default, since the first two releases cannot pack. Give it when the third founds the network. It has no
+    # Off by default, since the first two releases cannot pack. Give it when a later one founds the network. It has no
     # gain to measure. See journal/fourth-checks.md.
     parser.add_argument("--packs", action="store_true", help="pack trips before the switch, and archive them after")
     options = parser.parse_args()
