@@ -25,12 +25,12 @@ impl State {
 
     pub(super) fn write_fifth(&self, writer: &mut impl Write) -> io::Result<()> {
         crate::sparse::write(&self.fifth, writer)?;
-        self.jobs.extension.used_up.earlier.serialize(writer)
+        crate::sparse::write(&self.jobs.extension.used_up.earlier, writer)
     }
 
     pub(super) fn read_fifth(&mut self, reader: &mut impl Read) -> io::Result<()> {
         self.fifth = crate::sparse::read(reader)?;
-        Arc::make_mut(&mut self.jobs).extension.used_up.earlier = BorshDeserialize::deserialize_reader(reader)?;
+        Arc::make_mut(&mut self.jobs).extension.used_up.earlier = crate::sparse::read(reader)?;
         Ok(())
     }
 }
