@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from collections.abc import Callable
 from datetime import date
-from itertools import product
+from itertools import pairwise, product
 from typing import TYPE_CHECKING, Any
 
 from .results import REACH, Fit, Table
@@ -25,8 +25,9 @@ class Series:
         self.runs: dict[date, Study] = {}
         #: Likewise the reason for each run that has no answer.
         self.refused: dict[date, str] = {}
-        for run in found["runs"]:
-            period = date.fromisoformat(run["question"]["period"])
+        periods = [date.fromisoformat(run["question"]["period"]) for run in found["runs"]]
+        self._bases = {name: dict(zip(periods, bases, strict=True)) for name, bases in found["bases"].items()}
+        for period, run in zip(periods, found["runs"], strict=True):
             if "refused" in run:
                 self.refused[period] = run["refused"]
             else:
@@ -35,14 +36,21 @@ class Series:
         self.next_run: date | None = date.fromisoformat(due) if (due := found["prospect"]["next_run"]) else None
 
     def to_pandas(self, name: str | None = None) -> DataFrame:
-        """One question's rows or coefficients, after a column `period`. A study of one question needs no `name`."""
+        """One question's rows or coefficients, after a column `period`. A study of one question needs no `name`.
+
+        A coefficient means the same in two periods only if they have the same `basis`. That numbers the sets of cells,
+        terms and reference levels that the fits had.
+        """
         import pandas
 
         frames = []
         for period, answer in self._answers(name).items():
             frame = answer.to_pandas()
             if isinstance(answer, Fit):
-                frame = frame.reset_index(names="term").assign(N=answer.nobs)
+                references = "; ".join(f"{factor} = {level}" for factor, level in answer.references.items())
+                frame = frame.reset_index(names="term").assign(
+                    N=answer.nobs, basis=self._bases[self._name(name)][period], references=references
+                )
             frame.insert(0, "period", pandas.Timestamp(period), allow_duplicates=True)
             frames.append(frame)
         if not frames:
@@ -50,11 +58,17 @@ class Series:
         return pandas.concat([frame for frame in frames if len(frame)] or frames, ignore_index=True)
 
     def plot(self, name: str | None = None, ax: Axes | None = None) -> Axes:
-        """One question's lines: each cell's figures, or each coefficient with its 95% interval. A gap is withheld."""
+        """One question's lines: each cell's figures, or each coefficient with its 95% interval.
+
+        A line breaks where its figure is withheld, and where a fit's basis changes.
+        """
         import pandas
         from matplotlib import pyplot
 
-        answers, periods = self._answers(name), pandas.to_datetime(sorted([*self.runs, *self.refused]))
+        answers, bases = self._answers(name), self._bases[self._name(name)]
+        changes = [(before, after) for before, after in pairwise(answers) if bases[before] != bases[after]]
+        breaks = [before + (after - before) / 2 for before, after in changes]
+        periods = pandas.to_datetime(sorted({*self.runs, *self.refused, *breaks}))
 
         def by_period(of: Callable[[Table | Fit], dict[str, float]]) -> DataFrame:
             found = {pandas.Timestamp(period): of(answer) for period, answer in answers.items()}
@@ -76,7 +90,10 @@ class Series:
                 )
         sample = f", on {self.question['sample']} of the drivers" if "sample" in self.question else ""
         axes.set_title(f"{self._name(name)}{sample}")
-        axes.set_xlabel(f"the {self.question['every']} from")
+        warning = "\nAt each dotted line the fit's cells, terms or reference levels change." * bool(breaks)
+        axes.set_xlabel(f"the {self.question['every']} from{warning}")
+        if breaks:
+            axes.vlines(pandas.to_datetime(breaks), 0, 1, "grey", "dotted", transform=axes.get_xaxis_transform())
         axes.tick_params(axis="x", labelrotation=30)
         axes.legend()
         return axes

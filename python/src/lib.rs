@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use ledgerline_client::files::FileError;
 use ledgerline_client::home::Home;
-use ledgerline_client::{Caveats, Client, Headway, Interim, Listed, Run, SeriesSoFar, Standing, lock, printed_table};
+use ledgerline_client::{
+    Caveats, Client, Headway, Interim, Listed, Run, SeriesSoFar, Standing, bases, lock, printed_table,
+};
 use ledgerline_committee::SigningKey;
 use ledgerline_ledger::{JobId, Position};
 use ledgerline_query::{Answer, StudyFile};
@@ -253,12 +255,15 @@ impl Session {
 async fn series(client: &Client, job: JobId) -> PyResult<String> {
     let unknown = || bad_input("this job is no standing study that has been approved");
     let SeriesSoFar { question, runs, prospect } = client.series(job).await.ok_or_else(unknown)?;
+    let named = question.named_questions().iter().enumerate();
+    let bases = serde_json::Map::from_iter(named.map(|(at, it)| (it.name.clone(), json!(bases(&runs, at)))));
     let run = |Run { job, question, answer }: Run| match answer {
         Ok((answer, caveats)) => json!({"question": question, "found": found(job, &caveats, &answer)}),
         Err(why) => json!({"question": question, "refused": why.to_string()}),
     };
     let runs = Vec::from_iter(runs.into_iter().map(run));
-    Ok(json!({"job": job.to_string(), "question": question, "runs": runs, "prospect": prospect}).to_string())
+    Ok(json!({"job": job.to_string(), "question": question, "runs": runs, "bases": bases, "prospect": prospect})
+        .to_string())
 }
 
 /// Those of a `Job`.

@@ -1,6 +1,8 @@
 """A standing study from Python. Without reviewers it can begin in the past, so no day need pass."""
 
+import os
 import pickle
+import subprocess
 import time
 from datetime import date
 
@@ -23,6 +25,10 @@ sql = "SELECT city, median(base_pay_cents) AS pay FROM trips WHERE wait_s = 0 OR
 [[question]]
 name = "rate"
 formula = "base_pay_cents ~ distance_m"
+
+[[question]]
+name = "gap"
+formula = "base_pay_cents ~ factor(city), thin = drop"
 """
 MONTHS = [date(2025, month, 1) for month in [1, 2, 3]]
 
@@ -53,8 +59,12 @@ def trips():
 
 
 @pytest.fixture(scope="module")
-def series(tmp_path_factory, trips):
-    folder = tmp_path_factory.mktemp("standing")
+def folder(tmp_path_factory):
+    return tmp_path_factory.mktemp("standing")
+
+
+@pytest.fixture(scope="module")
+def series(folder, trips):
     try:
         run("local", "up", folder / "pool", "--nodes", 4, "--committee", 4, "--reviewers", 0)
         trips.drop(columns="start").to_csv(folder / "trips.csv", index=False)
@@ -106,3 +116,21 @@ def test_a_line_breaks_where_its_cell_is_withheld(series):
     assert [line.get_label() for line in series.plot("rate").lines] == ["distance_m"]
     with pytest.raises(KeyError, match="pay"):
         series.plot()
+
+
+def test_fits_on_other_cells_are_told_apart_and_no_line_joins_them(series, folder):
+    intercepts = series.to_pandas("gap").query("term == '(Intercept)'")
+    assert list(zip(intercepts.basis, intercepts.references, strict=True)) == [
+        (1, "city = denver"),
+        (2, "city = miami"),
+        (1, "city = denver"),
+    ]
+    (line,) = series.plot("gap").lines
+    assert list(pandas.isna(line.get_ydata())) == [False, True, True, True, False]
+    assert set(series.to_pandas("rate").basis) == {1}
+
+    command = [os.environ["LEDGERLINE"], "--network", folder / "pool", "series", series.job]
+    rate, _, gap = subprocess.run(command, capture_output=True, text=True, check=True).stdout.partition("== gap")
+    tables = gap.split("the fit has other cells, terms or reference levels")
+    assert ["levels are denver" in it for it in tables] == [True, False, True] and "levels are miami" in tables[1]
+    assert "other cells" not in rate

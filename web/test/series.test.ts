@@ -52,6 +52,20 @@ test("a standing study is asked from its file, and charted with a gap where a ci
   await inspect(page, "phone-series");
 });
 
+test("no line joins fits that rest on different cells, and the page and its file say so", async () => {
+  const page = await researcher(stage);
+  const fit = `[[question]]\nname = "Level"\nformula = "hourly_pay ~ factor(city), thin = drop"\n`;
+  await send(page, `every = "month"\nfrom = 2025-04-09\nruns = 3\n${fit}`);
+  await see(page, "The fit's cells, terms or reference levels change on May 1, 2025; Jun 1, 2025.");
+  await page.getByLabel("Lines").selectOption("(Intercept)");
+  assert.equal(await page.locator(".lines g > :first-child").getAttribute("d"), "M0,100M50,0M100,100");
+  const rows = Papa.parse<string[]>((await download(page, "all periods as CSV")).trimEnd()).data;
+  assert.deepEqual(
+    rows.filter((row) => row[1] === "(Intercept)").map((row) => row.slice(-2).join(" ")),
+    ["1 city = dallas", "2 city = seattle", "1 city = dallas"],
+  );
+});
+
 test("a sample that the log would refuse is not sent", async () => {
   const [page, jobs] = [await researcher(stage), (await stage.network.run("jobs")).length];
   await send(page, `sample = "1/16"\n${QUESTION}`);

@@ -6,8 +6,8 @@ use std::time::{Duration, SystemTime};
 
 use clap::{Args, ValueEnum};
 use ledgerline_client::{
-    Caveats, Client, Earlier, Holdup, Interim, LastPublished, Listed, Refused, Scope, check_whole, printed_row,
-    printed_table,
+    Caveats, Client, Earlier, Holdup, Interim, LastPublished, Listed, Refused, Scope, check_whole, printed_basis,
+    printed_row, printed_table,
 };
 use ledgerline_committee::SigningKey;
 use ledgerline_ledger::{JobId, Position, Rejection, Stage};
@@ -590,13 +590,7 @@ fn show_fit(fit: &Fit, question: &Question, output: Output) {
     if let Question::Regression { errors, .. } = question {
         output.say(format!("It has {}.", kind_of(*errors)));
     }
-    if !fit.aliased.is_empty() {
-        output.say(format!("Dropped, as combinations of earlier terms: {}.", plain(&fit.aliased.join(", "))));
-    }
-    if !fit.cells.is_empty() {
-        output.say("It leaves out any thin cells, and rests on the trips where:");
-        fit.cells.iter().for_each(|cell| output.say(format!("  {}", plain(cell))));
-    }
+    printed_basis(fit).iter().for_each(|line| output.say(plain(line)));
     for rounded in &fit.rounded {
         output.say(match rounded {
             Rounded::Logarithms => "The fit rests on rounded logarithms. --json bounds each coefficient's error.",

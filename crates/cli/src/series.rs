@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use clap::Args;
-use ledgerline_client::{Client, Prospect, Run, SeriesSoFar, printed_table};
+use ledgerline_client::{Client, Prospect, Run, SeriesSoFar, bases, on_cells_left_out, printed_basis, printed_table};
 use ledgerline_ledger::JobId;
-use ledgerline_query::{Answer, NamedQuestion, date_of};
+use ledgerline_query::{Answer, Frame, NamedQuestion, Schedule, When, date_of};
 use serde_json::json;
 
 use crate::analysis::{parse_job, show};
@@ -53,15 +53,22 @@ async fn report(client: &Client, job: JobId, output: Output) -> Option<()> {
         return Some(());
     }
     question.frame()?.description().iter().for_each(|line| output.say(line));
+    let is_cut_short = |it: &Frame| it.sample.is_some() && matches!(it.when, When::Run { .. });
+    if let Some(last) = runs.iter().rfind(|run| run.question.frame().as_ref().is_some_and(is_cut_short)) {
+        let (last, days) = (period(last), Schedule::GRACE_DAYS);
+        output.say(format!(
+            "An earlier release made the runs up to {last}, which read only until {days} days after each."
+        ));
+    }
     for (at, NamedQuestion { name, .. }) in question.named_questions().iter().enumerate().filter(|_| !runs.is_empty()) {
         output.say(format!("\n== {}\n", plain(name)));
         show_question(&runs, at, output);
     }
     let held_out =
         runs.iter().find_map(|run| if let Ok((Answer::Study(it), _)) = &run.answer { it.held_out } else { None });
-    held_out
-        .into_iter()
-        .for_each(|it| output.say(format!("\nEvery figure is exact for all its trips but those where {it}.")));
+    held_out.into_iter().for_each(|it| {
+        output.say(format!("\nEvery figure is exact for the trips of its cells, but for those where {it}."))
+    });
     if !runs.is_empty() {
         output.say("\nEach run is a job. `ledgerline result` says what one withholds, and `ledgerline export` gives its exhibit.\n");
         output
@@ -91,23 +98,40 @@ fn period(run: &Run) -> String {
     run.question.frame().and_then(|it| it.period()).map(|it| date_of(it.first).to_string()).unwrap_or_default()
 }
 
-/// One table of all the periods. Runs can differ in their columns of N, and a new table then begins.
+/// The lines of some runs in a row that can be read against each other.
+struct Stretch<'a> {
+    titles: Vec<String>,
+    basis: Option<usize>,
+    first: &'a Run,
+    rows: Vec<Vec<String>>,
+}
+
+/// One table of all the periods. A new one begins where runs differ in their columns of N, or fits in their basis.
 fn show_question(runs: &[Run], at: usize, output: Output) {
-    let (mut tables, mut gaps) = (Vec::<(Vec<String>, Vec<Vec<String>>)>::new(), Vec::new());
-    for run in runs {
+    let (mut stretches, mut gaps) = (Vec::<Stretch>::new(), Vec::new());
+    for (run, basis) in runs.iter().zip(bases(runs, at)) {
         match printed(run, at) {
             Ok((titles, rows)) => {
                 let rows = rows.into_iter().map(|row| [vec![period(run)], row].concat());
-                match tables.last_mut().filter(|last| last.0 == titles) {
-                    Some(last) => last.1.extend(rows),
-                    None => tables.push((titles, rows.collect())),
+                match stretches.last_mut().filter(|last| (&last.titles, last.basis) == (&titles, basis)) {
+                    Some(last) => last.rows.extend(rows),
+                    None => stretches.push(Stretch { titles, basis, first: run, rows: rows.collect() }),
                 }
             }
             Err(why) => gaps.push(format!("There is nothing for {}: {}.", period(run), plain(&why))),
         }
     }
-    for (titles, rows) in &tables {
+    for (index, Stretch { titles, basis, first, rows }) in stretches.iter().enumerate() {
+        if index > 0 && basis.is_some() {
+            output.say(format!(
+                "\nFrom {} the fit has other cells, terms or reference levels. Do not read its coefficients against those just above.\n",
+                period(first)
+            ));
+        }
         output.table(&Vec::from_iter(["period"].into_iter().chain(titles.iter().map(String::as_str))), rows);
+        let notes =
+            first.fit(at).into_iter().flat_map(|fit| printed_basis(fit).into_iter().chain(on_cells_left_out(fit)));
+        notes.for_each(|note| output.say(plain(&note)));
     }
     gaps.iter().for_each(|gap| output.say(gap));
 }

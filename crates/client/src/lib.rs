@@ -24,8 +24,9 @@ pub use alarms::{alarms, has_left};
 pub use analyst::{
     ArchiveRead, Backlog, BadExhibit, Brief, Caveats, Earlier, Exhibit, Futile, Headway, Holdup, Interim,
     LastPublished, Listed, Listing, Outlook, Precedents, Prospect, Refused, Run, Sampled, Scope, SeriesSoFar, Shown,
-    Similar, Standing, TooMuchArchive, UsesUp, Weighed, check_whole, explanation, framed, held_because, is_interim,
-    named_version, offered_version, printed_row, printed_table, spending, weigh,
+    Similar, Standing, TooMuchArchive, UsesUp, Weighed, bases, check_whole, explanation, framed, held_because,
+    is_interim, named_version, offered_version, on_cells_left_out, printed_basis, printed_row, printed_table, spending,
+    weigh,
 };
 pub use backoff::Backoff;
 pub use catalogues::Catalogues;

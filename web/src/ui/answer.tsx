@@ -108,6 +108,10 @@ export function linesOf(answer: Rows | Fit, errors: Errors): Lines {
   ];
 }
 
+/** Each factor with its reference level, if the fit names those. */
+export const levelsOf = ({ references }: Fit) =>
+  Object.entries(references ?? {}).map(([factor, level]) => `${factor} = ${level}`);
+
 /** A value, over its N if it is a study's figure. */
 function withN(figure: string, { n, key_columns }: Rows, row: number, column: number) {
   if (!n || key_columns.includes(column)) return figure;
@@ -255,7 +259,6 @@ const wrappable = (term: string) => (
 
 function Terms({ source, ...fit }: Fit & { se_type: Errors; source?: Source }) {
   const { n, r2, coef, se, se_type, aliased, rounded, coef_bound, se_bound, cells, absent, references } = fit;
-  const levels = Object.entries(references ?? {}).map(([factor, level]) => `${factor} = ${level}`);
   const terms = (fit.terms ?? Object.keys(coef)).map((term) => [term, coef[term]] as const);
   const missing = (term: string) => (term in se_bound ? `< ${(1.01 * se_bound[term]).toPrecision(3)}` : t("none"));
   const rows = terms.map(([term, value]) => [
@@ -287,7 +290,7 @@ function Terms({ source, ...fit }: Fit & { se_type: Errors; source?: Source }) {
       {cells && (
         <p class="faint">{t("It leaves out any thin cells, and rests on the trips where: {0}.", cells.join("; "))}</p>
       )}
-      {references && <p class="faint">{t("The reference levels are: {0}.", levels.join("; "))}</p>}
+      {references && <p class="faint">{t("The reference levels are: {0}.", levelsOf(fit).join("; "))}</p>}
       {absent && (
         <details class="faint">
           <summary>{t("Terms that have no trips in its cells: {0}", absent.length)}</summary>

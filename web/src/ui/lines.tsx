@@ -12,10 +12,12 @@ interface Props {
   label: string;
   periods: string[];
   lines: Line[];
+  /** The periods that no line joins to the one before. */
+  breaks?: number[];
   format(value: number): string;
 }
 
-export function Lines({ label, periods, lines, format }: Props) {
+export function Lines({ label, periods, lines, breaks = [], format }: Props) {
   const known = lines.flatMap(({ values }) => values.filter(Number.isFinite));
   if (known.length === 0) return null;
   const [least, most] = [Math.min(...known), Math.max(...known)];
@@ -23,8 +25,8 @@ export function Lines({ label, periods, lines, format }: Props) {
   const y = (value: number) => (most > least ? (100 * (most - value)) / (most - least) : 50);
   const points = ({ values }: Line) =>
     values.flatMap((value, at) => (Number.isFinite(value) ? { at, place: `${x(at)},${y(value)}` } : []));
-  const stroke = (line: Line) =>
-    points(line).map(({ at, place }) => `${Number.isFinite(line.values[at - 1]) ? "L" : "M"}${place}`);
+  const isJoined = ({ values }: Line, at: number) => Number.isFinite(values[at - 1]) && !breaks.includes(at);
+  const stroke = (line: Line) => points(line).map(({ at, place }) => `${isJoined(line, at) ? "L" : "M"}${place}`);
   return (
     <>
       <div class="lines" role="img" aria-label={label}>

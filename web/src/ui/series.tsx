@@ -6,7 +6,7 @@ import type { Errors, Fit, NamedQuestion, Rows } from "../pool/jobs.ts";
 import type { Pool } from "../pool/pool.ts";
 import { type Progress, type Run, fetchRuns, progressOf } from "../pool/series.ts";
 import { sleep } from "../pool/trouble.ts";
-import { figuresOf, isNumeric, linesOf, shown } from "./answer.tsx";
+import { figuresOf, isNumeric, levelsOf, linesOf, shown } from "./answer.tsx";
 import { type Cell, csv } from "./csv.ts";
 import { t } from "./language.ts";
 import { type Line, Lines, MOST_LINES } from "./lines.tsx";
@@ -81,6 +81,15 @@ function numbersOf(answer: Rows | Fit | undefined, column: number): [string, num
   });
 }
 
+/** Numbers each fit's cells, terms and reference levels, as `bases` does in crates/client/src/analyst/series.rs. */
+function basesOf(answers: (Rows | Fit | undefined)[]): (number | undefined)[] {
+  const keys = answers.map(
+    (it) => it && "coef" in it && JSON.stringify([it.cells, Object.keys(it.coef), it.references]),
+  );
+  const known = [...new Set(keys.filter(Boolean))];
+  return keys.map((key) => (key ? known.indexOf(key) + 1 : undefined));
+}
+
 function Trend({ job, question, at, runs }: { job: string; question: NamedQuestion; at: number; runs: Run[] }) {
   const [{ name }, errors] = [question, "regression" in question ? question.regression.errors : "classical"] as const;
   const answers = runs.map((run) => answerIn(run, at));
@@ -91,6 +100,11 @@ function Trend({ job, question, at, runs }: { job: string; question: NamedQuesti
   const numbers = answers.map((answer) => new Map(numbersOf(answer, column)));
   const names = [...new Set(numbers.flatMap((own) => [...own.keys()]))];
   const line = (name: string): Line => ({ name, values: numbers.map((own) => own.get(name) ?? NaN) });
+  const bases = basesOf(answers);
+  const breaks = bases.flatMap((basis, at) => {
+    const before = bases.slice(0, at).findLast(Boolean);
+    return basis && before && basis !== before ? [at] : [];
+  });
   // Coefficients have different units.
   const together = table ? MOST_LINES : 1;
   const drawn = names.includes(only) ? [only] : table ? names.slice(0, together) : names.slice(-1);
@@ -119,8 +133,17 @@ function Trend({ job, question, at, runs }: { job: string; question: NamedQuesti
         label={t("A line chart: {0}. The file and each period's table have the same numbers.", name)}
         periods={runs.map(({ found }) => (found ? date(found.period!) : ""))}
         lines={drawn.map(line)}
+        breaks={breaks}
         format={(value) => (table ? shown(table, value, column) : digits(value))}
       />
+      {breaks.length > 0 && (
+        <p class="notice">
+          {t(
+            "The fit's cells, terms or reference levels change on {0}. Do not compare coefficients across a change.",
+            breaks.map((at) => date(runs[at].found!.period!)).join("; "),
+          )}
+        </p>
+      )}
       {names.length > 0 && (
         <div class="row">
           <Download name={`series-${at + 1}-job-${short(job)}.csv`} text={() => filed(runs, at, errors)}>
@@ -134,14 +157,15 @@ function Trend({ job, question, at, runs }: { job: string; question: NamedQuesti
 
 function filed(runs: Run[], at: number, errors: Errors): string {
   let [header, all]: [string[], Cell[][]] = [[], []];
-  for (const run of runs) {
+  const bases = basesOf(runs.map((run) => answerIn(run, at)));
+  for (const [index, run] of runs.entries()) {
     const answer = answerIn(run, at);
     if (!answer) continue;
+    const basis = "coef" in answer ? { basis: bases[index]!, references: levelsOf(answer).join("; ") } : {};
     const [[own, ...rows], { period, sample, answer: study }] = [linesOf(answer, errors), run.found!];
-    header = ["period", ...own, "job", "sample", "held_out"];
-    all = all.concat(
-      rows.map((row) => [period!, ...row, run.job, sample ? `${sample} of the drivers` : null, study.held_out]),
-    );
+    header = ["period", ...own, "job", "sample", "held_out", ...Object.keys(basis)];
+    const about = [run.job, sample ? `${sample} of the drivers` : null, study.held_out, ...Object.values(basis)];
+    all = all.concat(rows.map((row) => [period!, ...row, ...about]));
   }
   return csv(header, all);
 }

@@ -38,11 +38,11 @@ pub use self::headway::{Backlog, Headway};
 pub use self::held::{held_because, offered_version};
 pub use self::holdup::Holdup;
 pub use self::listing::{Listed, Listing, Standing};
-pub use self::printed::{printed_row, printed_table};
+pub use self::printed::{on_cells_left_out, printed_basis, printed_row, printed_table};
 pub use self::review::{Brief, Precedents, Similar, explanation};
 pub use self::revision::named_version;
 pub use self::sample::{Sampled, framed};
-pub use self::series::{Prospect, Run, SeriesSoFar};
+pub use self::series::{Prospect, Run, SeriesSoFar, bases};
 pub use self::study::{Futile, Outlook, UsesUp, spending};
 use crate::{Client, blocking, now_ms};
 

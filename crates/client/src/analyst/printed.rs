@@ -109,7 +109,16 @@ impl Caveats {
     }
 }
 
-fn on_cells_left_out(fit: &Fit) -> impl Iterator<Item = String> {
+/// The sentences that say which trips a fit rests on, and which terms it has dropped.
+pub fn printed_basis(fit: &Fit) -> Vec<String> {
+    let aliased = (!fit.aliased.is_empty())
+        .then(|| format!("Dropped, as combinations of earlier terms: {}.", fit.aliased.join(", ")));
+    let heading = (!fit.cells.is_empty()).then(|| "It leaves out any thin cells, and rests on the trips where:".into());
+    aliased.into_iter().chain(heading).chain(fit.cells.iter().map(|cell| format!("  {cell}"))).collect()
+}
+
+/// Those that say what its terms are measured against.
+pub fn on_cells_left_out(fit: &Fit) -> impl Iterator<Item = String> {
     let references = Vec::from_iter(fit.references.iter().map(|(factor, level)| format!("{level} for {factor}")));
     let references = (!references.is_empty()).then(|| format!("The reference levels are {}.", references.join("; ")));
     let absent = first_few(fit.absent.iter().cloned());

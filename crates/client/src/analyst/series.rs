@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures::{StreamExt, stream};
 use ledgerline_ledger::{Event, JobId, SeriesRun, Snapshot};
-use ledgerline_query::{Answer, Days, Plan, Question, Schedule, date_of};
+use ledgerline_query::{Answer, Days, Fit, Plan, Question, Schedule, date_of};
 use serde::Serialize;
 
 use super::listing::end_in;
@@ -33,6 +33,29 @@ pub struct Run {
     pub question: Question,
     /// Or why it has none.
     pub answer: Result<(Answer, Caveats), Refused>,
+}
+
+impl Run {
+    /// Its fit for one of the study's questions, if it has one.
+    pub fn fit(&self, question: usize) -> Option<&Fit> {
+        let (Answer::Study(study), _) = self.answer.as_ref().ok()? else { return None };
+        if let Ok(Answer::Fit(fit)) = &study.questions[question].answer { Some(fit) } else { None }
+    }
+}
+
+/// Numbers the *basis* of each run's fit for one question, from 1: its cells, its terms and its reference levels. A coefficient
+/// means the same in two runs only if they have the same.
+pub fn bases(runs: &[Run], question: usize) -> Vec<Option<usize>> {
+    let mut known = Vec::new();
+    let mut number = |fit: &Fit| {
+        let terms = Vec::from_iter(fit.coef.iter().map(|(term, _)| term.clone()));
+        let basis = (fit.cells.clone(), terms, fit.references.clone());
+        if !known.contains(&basis) {
+            known.push(basis.clone());
+        }
+        known.iter().take_while(|&it| *it != basis).count() + 1
+    };
+    runs.iter().map(|run| run.fit(question).map(&mut number)).collect()
 }
 
 /// What is still to come of a standing study.
