@@ -207,5 +207,7 @@ features! {
         LastPacks,
         /// A boundary stays announced only while its objects can be retired.
         VoidAnnouncements,
+        /// A run on a sample reads all that was saved until it, and the runs of one series use up nothing of each other's.
+        LateRuns,
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::TwoBallots;
-use ledgerline_query::Question;
+use ledgerline_query::{Frame, Question, When};
 use ledgerline_sharing::Digest;
 
 use crate::archive::{Draft, Retirement, Spoilage};
@@ -213,6 +213,11 @@ impl Entry {
             },
             Self::Amendment(_) => Feature::CarriedRecords,
             Self::Proposal(_) | Self::Installation(_) => Feature::Switches,
+            Self::Job(request)
+                if let Some(Frame { when: When::SampledRun { .. }, .. }) = request.statement.question.trips_frame() =>
+            {
+                Feature::LateRuns
+            }
             Self::Job(request) if request.statement.question.clusters_by_city() => Feature::CityClusters,
             Self::Job(request) if request.statement.question.revision().is_some() => Feature::Revisions,
             Self::Job(request) if request.statement.question.frame().is_some() => Feature::Samples,

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::PublicKey;
-use ledgerline_query::{SmallCities, When};
+use ledgerline_query::SmallCities;
 
 pub use self::finished::Finished;
 use self::finished::{Forgotten, REQUEST_LIFE_MS};
@@ -349,7 +349,7 @@ impl Jobs {
     fn release(&mut self, index: usize, reviewers: &Reviewers, present: Present) {
         let job = &mut self.open[index];
         let frame = job.request.question.frame();
-        let needs_none = job.is_standard() || frame.is_some_and(|frame| matches!(frame.when, When::Run { .. }));
+        let needs_none = job.is_standard() || frame.is_some_and(|frame| frame.series().is_some());
         if job.aborted.is_none() && (needs_none || job.approvers(&reviewers.groups).len() >= reviewers.needed) {
             match job.request.version.and_then(|named| self.versions.get(named)) {
                 _ if let Some(revision) = job.request.question.revision() => {

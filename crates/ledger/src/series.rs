@@ -36,9 +36,11 @@ impl Series {
     }
 }
 
-/// The request for a standing study's run on one period, without its time.
-pub(crate) fn run_of(standing: &Job, Frame { sample, .. }: Frame, period: Days) -> JobRequest {
-    let frame = Frame { sample, when: When::Run { series: standing.id.0.0, period } };
+/// The request for a standing study's run on one period, without its time. Earlier rules gave no day.
+pub(crate) fn run_of(standing: &Job, Frame { sample, .. }: Frame, period: Days, today: Option<u32>) -> JobRequest {
+    let series = standing.id.0.0;
+    let when = sample.and(today).map_or(When::Run { series, period }, |day| When::SampledRun { series, period, day });
+    let frame = Frame { sample, when };
     JobRequest {
         question: standing.request.question.framed(frame),
         declaration: Declaration::of_frame(frame),

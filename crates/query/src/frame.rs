@@ -149,6 +149,15 @@ pub enum When {
         /// It takes the trips that began on these days, by their drivers' clocks.
         period: Days,
     },
+    /// The same, on a sample. A `Run` on one is of earlier rules, and read only what was saved until it was due.
+    SampledRun {
+        /// That study's job.
+        series: [u8; 32],
+        /// It takes the trips that began on these days.
+        period: Days,
+        /// The day on which it is made, in UTC. It reads what was saved from its period's start until then.
+        day: u32,
+    },
 }
 
 /// What a study says at its top.
@@ -166,6 +175,9 @@ impl Frame {
         let is_sound = match self.when {
             When::Saved(days) => days.first < days.end && days.end <= END_OF_DATES,
             When::Run { period, .. } => period.first < period.end && period.end <= END_OF_TRIPS,
+            When::SampledRun { period, day, .. } => {
+                period.first < period.end && (period.end..END_OF_DATES).contains(&day) && period.end <= END_OF_TRIPS
+            }
             When::Every(schedule @ Schedule { every, first, runs }) => {
                 (1..=every.most_runs()).contains(&runs)
                     && first < END_OF_TRIPS
@@ -187,7 +199,15 @@ impl Frame {
         match self.when {
             When::Saved(_) => None,
             When::Every(schedule) => schedule.periods().next(),
-            When::Run { period, .. } => Some(period),
+            When::Run { period, .. } | When::SampledRun { period, .. } => Some(period),
+        }
+    }
+
+    /// The job of the standing study that it is a run of.
+    pub fn series(&self) -> Option<[u8; 32]> {
+        match self.when {
+            When::Run { series, .. } | When::SampledRun { series, .. } => Some(series),
+            When::Saved(_) | When::Every(_) => None,
         }
     }
 
@@ -195,11 +215,18 @@ impl Frame {
     pub fn saved(&self) -> Days {
         match self.when {
             When::Saved(days) => days,
+            When::SampledRun { period, day, .. } => Days { end: day.saturating_add(1), ..period },
             _ => self.period().filter(|_| self.sample.is_some()).map_or(Days::ALL, Schedule::with_grace),
         }
     }
 
-    /// Those that it reads in any of its runs.
+    /// Those that it reads in any of its runs, if it is approved on some day. Any that are overdue are then made at once.
+    pub fn reach_from(&self, today: u32) -> Days {
+        let (reach, stands) = (self.reach(), self.schedule().is_some());
+        Days { end: reach.end.max(if stands { today.saturating_add(1) } else { 0 }), ..reach }
+    }
+
+    /// The same if each run is made in time.
     pub fn reach(&self) -> Days {
         let last = self.schedule().and_then(|it| it.periods().last()).filter(|_| self.sample.is_some());
         last.map_or(self.saved(), |last| Days { end: Schedule::with_grace(last).end, ..self.saved() })
@@ -210,7 +237,9 @@ impl Frame {
         let grace = Schedule::GRACE_DAYS;
         let mut lines = match self.when {
             When::Saved(_) => Vec::new(),
-            When::Run { period, .. } => vec![format!("It takes only the trips that began {period}.")],
+            When::Run { period, .. } | When::SampledRun { period, .. } => {
+                vec![format!("It takes only the trips that began {period}.")]
+            }
             When::Every(Schedule { every, first, runs }) => vec![format!(
                 "It is a standing study: one approval has it run {runs} times, for each {every} from {}. Each run is {grace} \
                  days after its {every}, and takes only the trips that began in that. The first is described.",
@@ -219,6 +248,9 @@ impl Frame {
         };
         let saved = match self.when {
             When::Every(Schedule { every, .. }) => format!("from each {every}'s start until its run"),
+            When::SampledRun { period, day, .. } => {
+                format!("from {} until this run, on {}", date_of(period.first), date_of(day))
+            }
             _ => self.saved().to_string(),
         };
         lines.extend(match self.sample {
@@ -247,7 +279,7 @@ impl Serialize for Frame {
                 map.serialize_entry("from", &date_of(first).to_string())?;
                 map.serialize_entry("runs", &runs)?;
             }
-            When::Run { series, period } => {
+            When::Run { series, period } | When::SampledRun { series, period, .. } => {
                 map.serialize_entry("series", &ledgerline_sharing::Digest(series).to_string())?;
                 map.serialize_entry("period", &date_of(period.first).to_string())?;
                 map.serialize_entry("started", &dates(period))?;

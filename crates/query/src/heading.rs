@@ -62,7 +62,8 @@ impl Heading {
             .as_deref()
             .is_none_or(|it| sample(it).is_some() && count(sample(it)) == count(frame.and_then(|it| it.sample)))
             && self.saved.as_ref().is_none_or(|dates| days(dates).is_ok_and(|it| when == Some(When::Saved(it))))
-            && ((self.every, &self.from, self.runs) == (None, &None, None) || matches!(when, Some(When::Run { .. })));
+            && ((self.every, &self.from, self.runs) == (None, &None, None)
+                || frame.is_some_and(|it| it.series().is_some()));
         agrees
             .then_some(())
             .ok_or(Refusal::Study("a revision reads its study's own trips; leave saved, sample and every out"))

@@ -24,9 +24,10 @@ pub fn framed(
 ) -> Result<Question, Refusal> {
     let Some(frame) = heading.frame(today(current))?.filter(|_| study.is_study()) else { return Ok(study) };
     let Some(Sample { count, .. }) = frame.sample else { return Ok(study.framed(frame)) };
-    let (state, (_, own)) = (&current.state, current.state.unspent(frame.reach()));
+    let reach = |frame: &Frame| frame.reach_from(today(current));
+    let (state, (_, own)) = (&current.state, current.state.unspent(reach(&frame)));
     let held = state.jobs().open().iter().filter(|job| job.stage == Stage::Held);
-    let rivals = held.filter_map(|job| job.request.question.frame()).filter(|it| it.reach().meets(frame.reach()));
+    let rivals = held.filter_map(|job| job.request.question.frame()).filter(|it| reach(it).meets(reach(&frame)));
     let rivals = Vec::from_iter(rivals.filter_map(|it| it.sample));
     let placed = |sample| Frame { sample: Some(sample), ..frame };
     let rank = |&sample: &Sample| {
@@ -71,7 +72,7 @@ pub struct Sampled {
 impl Sampled {
     /// `None` unless it has a sample, on a network that has editions and reserves drivers.
     pub fn of(network: &Network, current: &Snapshot, frame: Frame) -> Option<Self> {
-        let (state, days) = (&current.state, frame.reach());
+        let (state, days) = (&current.state, frame.reach_from(today(current)));
         let sample = frame.sample.filter(|_| network.parameters().has_editions() && state.reserves_drivers(network))?;
         let (all, by_range) = state.unspent(days);
         let own = sample.ranges().fold(Extent::default(), |sum, range| sum + by_range[usize::from(range)]);

@@ -14,6 +14,8 @@ use super::State;
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Fifth {
     pub returns: super::returning::Returns,
+    /// The standing study of each run that has held a sample, by the run's version.
+    pub sampled_runs: Arc<std::collections::BTreeMap<crate::Position, crate::JobId>>,
 }
 
 impl State {

@@ -7,7 +7,7 @@ use ledgerline_query::{Days, Frame, Sample};
 use super::State;
 use crate::dating::DAY_MS;
 use crate::sample::{FEWEST_IN_A_SAMPLE, Held};
-use crate::{BadSample, Batch, Declaration, Extent, Feature, Job, Moment, Network, Position, Ranges, Sampling};
+use crate::{BadSample, Batch, Declaration, Extent, Feature, Job, JobId, Moment, Network, Position, Ranges, Sampling};
 
 impl State {
     /// Whether a quarter of the drivers are kept for samples.
@@ -28,7 +28,11 @@ impl State {
         };
         let all = &self.fourth.samples.held;
         let saved = all.iter().find(|it| it.version == version).map(|own| own.saved.clone()).unwrap_or_default();
-        let earlier = self.held_at(version).filter(|it| it.sample.meets(sample) && it.saved.meets(&saved));
+        // The runs of one series take trips of different periods, so none has read a trip by which another counts a driver.
+        let series = |version| self.fifth.sampled_runs.get(&version);
+        let is_anothers = |held: &&Held| series(version).is_none_or(|own| series(held.version) != Some(own));
+        let earlier = self.held_at(version).filter(is_anothers);
+        let earlier = earlier.filter(|it| it.sample.meets(sample) && it.saved.meets(&saved));
         Sampling {
             sample: Some(sample),
             earlier: earlier.cloned().collect(),
@@ -41,13 +45,14 @@ impl State {
     pub fn check_sample(&self, network: &Network, now: Moment, frame: Frame) -> Result<(), BadSample> {
         let Some(sample) = frame.sample else { return Ok(()) };
         let (drivers, stands) = (self.fourth.samples.drivers_in(sample), frame.schedule().is_some());
+        let reach = if self.has(Feature::LateRuns) { frame.reach_from(today(now)) } else { frame.reach() };
         if !self.reserves_drivers(network) {
             Err(BadSample::NoReserve)
         } else if drivers < FEWEST_IN_A_SAMPLE && network.parameters().has_editions() {
             Err(BadSample::TooFew(drivers as u8))
         } else if !stands && frame.saved().end > today(now) {
             Err(BadSample::NotEnded)
-        } else if self.claims().any(|(other, days)| other.meets(sample) && days.meets(frame.reach())) {
+        } else if self.claims().any(|(other, days)| other.meets(sample) && days.meets(reach)) {
             Err(BadSample::Claimed)
         } else if !stands && self.unspent(frame.saved()).1[places(sample)].iter().all(|own| own.rows == 0) {
             Err(BadSample::UsedUp)
@@ -88,8 +93,11 @@ impl State {
     }
 
     /// Has the sample of a study that is admitted just now hold its uploads.
-    pub(super) fn hold(&mut self, sample: Sample, days: Days) {
+    pub(super) fn hold(&mut self, sample: Sample, days: Days, series: Option<JobId>) {
         let held = Held { version: self.next(), sample, saved: self.positions_on(days, self.next()) };
+        if let Some(series) = series.filter(|_| self.has(Feature::LateRuns)) {
+            Arc::make_mut(&mut self.fifth.sampled_runs).insert(held.version, series);
+        }
         Arc::make_mut(&mut Arc::make_mut(&mut self.fourth.samples).held).push(held);
     }
 

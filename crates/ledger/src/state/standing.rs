@@ -2,13 +2,15 @@
 
 use std::sync::Arc;
 
-use ledgerline_query::{Days, Frame, Schedule, When};
+use ledgerline_query::{Days, Frame, Schedule};
 use ledgerline_sharing::Digest;
 
 use super::State;
 use super::sampling::today;
 use crate::series::run_of;
-use crate::{Abort, Job, JobId, JobRequest, Moment, Network, Rejection, Routine, Series, SeriesRun, Signed, Stage};
+use crate::{
+    Abort, Feature, Job, JobId, JobRequest, Moment, Network, Rejection, Routine, Series, SeriesRun, Signed, Stage,
+};
 
 impl State {
     /// That of a standing study, once it has been approved.
@@ -37,7 +39,8 @@ impl State {
         self.standing().filter_map(move |(job, frame, series)| {
             let period = series.to_come(frame.schedule()?).next()?;
             let is_due = |now| Schedule::with_grace(period).end <= today(now);
-            (is_due(now) && self.believed(now).is_some()).then(|| run_of(job, frame, period))
+            let day = self.has(Feature::LateRuns).then(|| today(now));
+            (is_due(now) && self.believed(now).is_some()).then(|| run_of(job, frame, period, day))
         })
     }
 
@@ -60,7 +63,7 @@ impl State {
         Signed { signer, statement: request, .. }: &Signed<JobRequest>,
     ) -> Result<bool, Rejection> {
         let Some(frame) = request.question.frame() else { return Ok(false) };
-        if let When::Run { .. } = frame.when {
+        if frame.series().is_some() {
             let undated = JobRequest { made_ms: 0, seen: Default::default(), ..request.clone() };
             let is_due = *signer == Routine::analyst() && self.runs_due(now).any(|due| due == undated);
             return is_due.then_some(true).ok_or(Rejection::NotDue);
@@ -87,7 +90,7 @@ impl State {
         if frame.schedule().is_some() {
             Arc::make_mut(&mut self.fourth.series).insert(id, Series { asked, request_record, runs: Vec::new() });
         } else if let Some(sample) = frame.sample.filter(|_| network.parameters().has_editions()) {
-            self.hold(sample, frame.saved());
+            self.hold(sample, frame.saved(), frame.series().map(|it| JobId(Digest(it))));
         }
     }
 
@@ -100,5 +103,5 @@ impl State {
 }
 
 fn standing_of(request: &JobRequest) -> Option<JobId> {
-    if let When::Run { series, .. } = request.question.frame()?.when { Some(JobId(Digest(series))) } else { None }
+    Some(JobId(Digest(request.question.frame()?.series()?)))
 }

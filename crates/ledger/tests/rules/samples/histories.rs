@@ -1,7 +1,8 @@
 //! A search of random histories for a combination of sums that rests on one driver, and is not one of standard answers alone.
 //!
 //! The real log says what each job reads and counts. The analyst sums any trips that it likes, and is shown a sum if two drivers count in
-//! it. Each upload has a trip that a study takes, and most have one that it holds out. The same search must find a leak without each rule.
+//! it. Each upload has a trip that a study takes, and most have one that it holds out. Both began in one week, and only that week's run
+//! of a standing study can take them. The same search must find a leak without each rule.
 
 use ledgerline_sharing::{Digest, Field, Fp, Prg};
 
@@ -56,6 +57,8 @@ struct History {
     kept: Uploads,
     /// Those that have a trip which is held out.
     paired: Uploads,
+    /// The week in which each one's trips began, counted from the start.
+    weeks: Vec<u32>,
     jobs: Vec<Asked>,
     /// The version of the last approved job before the resolution, and the last position that a decree has kept.
     spent: [Position; 2],
@@ -76,8 +79,16 @@ impl History {
             ..*start
         };
         let coins = Prg::new(&Digest::of("histories of samples", &seed).into());
-        let mut history =
-            Self { log, coins, uploads: Vec::new(), kept: 0, paired: 0, jobs: Vec::new(), spent: Default::default() };
+        let mut history = Self {
+            log,
+            coins,
+            uploads: Vec::new(),
+            kept: 0,
+            paired: 0,
+            weeks: Vec::new(),
+            jobs: Vec::new(),
+            spent: Default::default(),
+        };
         for step in 0..14 {
             if step == seed % 3 * 3 {
                 history.spent[0] = history.log.state.jobs().used_up().position;
@@ -149,6 +160,7 @@ impl History {
             self.kept |= 1 << self.uploads.len();
             self.paired |= Uploads::from(is_paired) << self.uploads.len();
             self.uploads.push((saved, driver));
+            self.weeks.push((saved.0 % 2) as u32);
         }
     }
 
@@ -189,7 +201,12 @@ impl History {
     fn note(&mut self, job: JobId, kind: Kind) {
         let treated = [0, 1].map(|side| self.such(|saved, driver| self.log.treats(job)(saved, driver)[side]));
         let without = RULES.map(|rule| self.without(rule, (job, kind), treated).unwrap_or(treated));
-        self.jobs.push(Asked { kind, treated, without });
+        let frame = self.log.state.jobs().get(&job).unwrap().request.question.frame();
+        let period = frame.filter(|it| it.sample.is_some()).and_then(|it| it.period());
+        let is_taken = |&(_, &week): &(usize, &u32)| period.is_none_or(|it| it.first == START + 7 * week);
+        let taken: Uploads = self.weeks.iter().enumerate().filter(is_taken).map(|(at, _)| 1 << at).sum();
+        let confined = |uploads: [Uploads; 2]| uploads.map(|it| it & taken);
+        self.jobs.push(Asked { kind, treated: confined(treated), without: without.map(confined) });
     }
 
     /// What a job would read and count without a rule, if that has a part in it.

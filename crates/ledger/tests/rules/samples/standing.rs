@@ -38,14 +38,59 @@ fn each_period_is_run_once_three_days_after_it_and_the_runs_are_kept() {
         Vec::from_iter(uploads.iter().filter(|(_, saved)| log.treats(job)(*saved, &driver) == treated).map(|it| it.0))
     };
     assert_eq!(days_when(first, COUNTS), Vec::from_iter(1..10));
-    assert_eq!((days_when(second, ONLY_READS), days_when(second, COUNTS)), (vec![7, 8, 9], Vec::from_iter(10..17)));
+    assert_eq!((days_when(second, ONLY_READS), days_when(second, COUNTS)), (vec![], Vec::from_iter(7..17)));
     let frame = log.state.jobs().get(&second).unwrap().request.question.frame().unwrap();
-    assert_eq!(frame.when, When::Run { series: standing.0.0, period: days(7, 14) });
+    assert_eq!(frame.when, When::SampledRun { series: standing.0.0, period: days(7, 14), day: START + 17 });
 
     assert_eq!(abort_all(&mut log), [(standing, Abort::LastRun)]);
     log.apply(&Entry::Outcome(log.attest(FIRST, &[0, 1], crate::jobs::outcome(&log, first)))).unwrap();
     let kept = Vec::from_iter(log.state.series(&standing).unwrap().runs.iter().map(|run| (run.job, run.record)));
     assert_eq!(kept, [(first, Some(log.state.public().count() - 1)), (second, None)]);
+}
+
+#[test]
+fn runs_that_are_late_read_and_count_all_that_was_saved_before_them_and_hold_it_against_others() {
+    let (mut log, driver, mut uploads) = (reserving(), one_in(10), Vec::new());
+    for _ in 0..4 {
+        log.pass_days(7);
+        uploads.push(log.upload([driver]));
+    }
+    log.approved(weekly(Some(HALF), 2)).unwrap();
+    for run in [log.run().unwrap(), log.run().unwrap()] {
+        assert!(uploads.iter().all(|&saved| log.treats(run)(saved, &driver) == COUNTS));
+    }
+    log.pass_days(1);
+    let other = log.approved(saved(MIDDLE, 0, 30)).unwrap();
+    assert!(uploads.iter().all(|&saved| log.treats(other)(saved, &driver) == ONLY_READS));
+}
+
+#[test]
+fn a_series_of_the_past_takes_no_ranges_that_another_is_to_have() {
+    let mut log = reserving();
+    log.pass_days(22);
+    let later =
+        Frame { sample: Some(HALF), when: When::Every(Schedule { every: Every::Week, first: START + 21, runs: 4 }) };
+    log.approved(later).unwrap();
+    assert_eq!(log.approved(weekly(Some(MIDDLE), 1)), Err(Rejection::Sample(BadSample::Claimed)));
+    log.approved(weekly(Some(OTHER_HALF), 1)).unwrap();
+}
+
+mod open_bugs {
+    use super::*;
+
+    /// UL9. A run's answer is of its version, and a period has one run.
+    #[test]
+    #[should_panic(expected = "no run of its week has it")]
+    fn a_trip_that_is_saved_after_its_weeks_run_is_in_the_series() {
+        let (mut log, driver) = (reserving(), one_in(3));
+        log.approved(weekly(Some(HALF), 1)).unwrap();
+        log.pass_days(9);
+        let mut runs = Vec::from_iter(log.run());
+        let late = log.upload([driver]);
+        log.pass_days(30);
+        runs.extend(log.run());
+        assert!(runs.iter().any(|&run| log.treats(run)(late, &driver)[0]), "no run of its week has it");
+    }
 }
 
 #[test]
