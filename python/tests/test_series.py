@@ -121,9 +121,9 @@ def test_a_line_breaks_where_its_cell_is_withheld(series):
 def test_fits_on_other_cells_are_told_apart_and_no_line_joins_them(series, folder):
     intercepts = series.to_pandas("gap").query("term == '(Intercept)'")
     assert list(zip(intercepts.basis, intercepts.references, strict=True)) == [
-        (1, "city = denver"),
-        (2, "city = miami"),
-        (1, "city = denver"),
+        (1, "factor(city) = denver"),
+        (2, "factor(city) = miami"),
+        (1, "factor(city) = denver"),
     ]
     (line,) = series.plot("gap").lines
     assert list(pandas.isna(line.get_ydata())) == [False, True, True, True, False]

@@ -62,7 +62,7 @@ test("no line joins fits that rest on different cells, and the page and its file
   const rows = Papa.parse<string[]>((await download(page, "all periods as CSV")).trimEnd()).data;
   assert.deepEqual(
     rows.filter((row) => row[1] === "(Intercept)").map((row) => row.slice(-2).join(" ")),
-    ["1 city = dallas", "2 city = seattle", "1 city = dallas"],
+    ["1 factor(city) = dallas", "2 factor(city) = seattle", "1 factor(city) = dallas"],
   );
 });
 
