@@ -37,7 +37,9 @@ fn is_doomed(pid: u32) -> bool {
 
 /// `program node VERB FOLDER`, with its log in the folder, and out of reach of the terminal's Ctrl-C.
 pub(super) fn command(program: &Path, verb: &str, folder: &Folder) -> anyhow::Result<Command> {
-    folder.accept_data()?;
+    if let Some(lacked) = folder.accept_data()? {
+        eprintln!("warning: a node starts on what it has, though {lacked}");
+    }
     let log = folder.data().join("node.log");
     let file = File::options().create(true).append(true).open(&log);
     let file = file.with_context(|| format!("cannot write {}", log.display()))?;

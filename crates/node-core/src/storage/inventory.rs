@@ -9,7 +9,7 @@ use ledgerline_client::lock;
 use ledgerline_disk::{Dir, FileError, Found};
 use ledgerline_ledger::Rules;
 
-use super::parts::{self, DATA, Part, Sign};
+use super::parts::{self, DATA, Part, Sign, is_within};
 use super::{MANIFEST, MOUNTS, Manifest, Mounts, encode, read};
 use crate::Folder;
 
@@ -30,10 +30,6 @@ impl Inventory {
     fn is_retiring(&self, name: &str) -> bool {
         self.retiring.iter().any(|folder| is_within(name, folder))
     }
-}
-
-fn is_within(name: &str, folder: &str) -> bool {
-    name.strip_prefix(folder).is_some_and(|rest| rest.is_empty() || rest.starts_with('/'))
 }
 
 /// Keeps a folder off the manifest until it is dropped.

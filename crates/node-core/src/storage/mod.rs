@@ -10,6 +10,7 @@
 
 mod earlier;
 mod inventory;
+mod lacks;
 mod owner;
 mod parts;
 #[cfg(test)]
@@ -28,6 +29,7 @@ use tokio::time::sleep;
 pub use self::earlier::accept_remade;
 pub(crate) use self::inventory::Inventory;
 pub use self::inventory::Retiring;
+use self::lacks::Lacks;
 pub use self::owner::Owner;
 use self::parts::{DATA, Part};
 pub use self::parts::{FRAGMENTS, SEATS, SHARES};
@@ -36,6 +38,8 @@ use crate::{Folder, NodeError};
 
 const MANIFEST: &str = "manifest";
 const MOUNTS: &str = "mounts";
+const MISSING: &str = "is missing";
+const UNMOUNTED: &str = "is not on the disk that it was on";
 const LOOK: Duration = Duration::from_secs(1);
 /// Files that come back one by one have all come when nothing has grown for this long.
 const STILLNESS: Duration = Duration::from_secs(3);
@@ -52,18 +56,21 @@ enum Storage {
     /// It has no manifest, and is to be taken as it is: it is deleted, new, or of an earlier release.
     Unlisted,
     /// Why the node must not run on it.
-    Lacking(String),
+    Lacking(Lacks),
 }
 
 impl Folder {
-    /// Gives up whatever `data` lacks, so that the node starts on what is there. Says what that was. Another node's is refused.
+    /// Gives up whatever `data` lacks, so that the node starts on what is there. Names all of that. Another node's is refused.
     pub fn accept_data(&self) -> Result<Option<String>, FileError> {
         // The node that has this handle must not find `data` opened for it.
         let folder = Self::new(self.path().into());
         match examine(&folder)? {
             Storage::Whole(_) => Ok(None),
             Storage::Unlisted => begin(&folder).map(|()| None),
-            Storage::Lacking(why) => begin(&folder).and_then(|()| folder.take_stock()).map(|()| Some(why)),
+            Storage::Lacking(lacks) => {
+                lacks.remove_dead_links(folder.dir()?)?;
+                begin(&folder).and_then(|()| folder.take_stock()).map(|()| Some(lacks.to_string()))
+            }
         }
     }
 
@@ -73,9 +80,11 @@ impl Folder {
         Ok(Some(self.advice(&why)))
     }
 
-    fn advice(&self, why: &str) -> String {
+    fn advice(&self, lacks: &Lacks) -> String {
         let command = format!("ledgerline node accept-data {}", self.path().display());
-        format!("a disk to be mounted, or files to be put back, since {why}; if that is lost for good, run `{command}`")
+        format!(
+            "a disk to be mounted, or files to be put back, since {lacks}; if all of that is lost for good, run `{command}`"
+        )
     }
 
     /// Lists what is there, and puts that on record.
@@ -88,43 +97,61 @@ impl Folder {
 fn examine(folder: &Folder) -> Result<Storage, FileError> {
     folder.check_owner()?;
     let node = folder.dir()?;
-    let (mut mounts, is_on_record) = match read::<Mounts>(node, MOUNTS)? {
+    let (mounts, is_on_record) = match read::<Mounts>(node, MOUNTS)? {
         Found::Sound(mounts) => (mounts, true),
         unknown => (Mounts::new(), unknown == Found::Damaged),
     };
-    let was_mounted = |name: &str| mounts.contains_key(name);
-    let data = Part::open(node, DATA)?;
-    let lacking = |name: &str, how: &str| Ok(Storage::Lacking(format!("{} {how}", node.path().join(name).display())));
-    let unmounted = "is not on the disk that it was on";
-    if (was_mounted(DATA) || earlier::was_mounted(node)?) && !data.as_ref().is_some_and(|it| it.is_mounted) {
-        return lacking(DATA, unmounted);
-    }
-    let Some(data) = data else {
-        return if node.has(DATA)? { lacking(DATA, "leads to no folder") } else { Ok(Storage::Unlisted) };
-    };
-    let manifest = match read::<Manifest>(&data.dir, MANIFEST)? {
-        Found::Sound(manifest) => manifest,
-        // Rot, or a crash while it was written. Neither is a sign that anything has moved.
-        Found::Damaged => Manifest::new(),
-        Found::Absent => {
-            let is_new_disk = is_blank_disk(&data.dir)?
-                && mounts.remove(DATA).map_or(!earlier::was_mounted(node)?, |known| known != data.birth);
-            return match is_new_disk || !has_run(node)? || earlier::left(folder, &data.dir, is_on_record)? {
-                true => Ok(Storage::Unlisted),
-                false => lacking(&format!("{DATA}/{MANIFEST}"), "is missing"),
-            };
-        }
-    };
-    let mut parts = Vec::new();
-    for name in &manifest {
+    let (mut lacks, mut parts) = (Lacks::new(node), Vec::new());
+    let manifest = read_manifest(folder, mounts.get(DATA), is_on_record, &mut lacks)?;
+    // A disk of its own may be late though the manifest is lost, or older than it.
+    let disks = mounts.keys().filter(|name| parts::is_lasting(name));
+    for name in BTreeSet::from_iter(manifest.iter().flatten().chain(disks)) {
+        let was_mounted = mounts.contains_key(name);
         match Part::open(node, name)? {
-            None => return lacking(name, "is missing"),
-            Some(part) if was_mounted(name) && !part.is_mounted => return lacking(name, unmounted),
-            Some(part) if !part.is_shown() => return lacking(name, "has been emptied"),
+            _ if lacks.covers(name) && !was_mounted => {}
+            None => lacks.add(name, MISSING),
+            Some(part) if was_mounted && !part.is_mounted => lacks.add(name, UNMOUNTED),
+            Some(_) if manifest.as_ref().is_none_or(|listed| !listed.contains(name)) => {}
+            Some(part) if !part.is_shown() => lacks.add(name, "has been emptied"),
             Some(part) => parts.push(part),
         }
     }
-    Ok(Storage::Whole(parts))
+    Ok(match manifest {
+        _ if !lacks.is_empty() => Storage::Lacking(lacks),
+        Some(_) => Storage::Whole(parts),
+        None => Storage::Unlisted,
+    })
+}
+
+/// If there is none, `data` is either lacking, or to be taken as it is. `disk` is the folder that was mounted there.
+fn read_manifest(
+    folder: &Folder,
+    disk: Option<&Birth>,
+    is_on_record: bool,
+    lacks: &mut Lacks,
+) -> Result<Option<Manifest>, FileError> {
+    let node = folder.dir()?;
+    let (data, was_noted) = (Part::open(node, DATA)?, earlier::was_mounted(node)?);
+    if (disk.is_some() || was_noted) && !data.as_ref().is_some_and(|it| it.is_mounted) {
+        lacks.add(DATA, UNMOUNTED);
+        return Ok(None);
+    }
+    let Some(data) = data else {
+        node.has(DATA)?.then(|| lacks.add(DATA, "leads to no folder"));
+        return Ok(None);
+    };
+    match read::<Manifest>(&data.dir, MANIFEST)? {
+        Found::Sound(manifest) => Ok(Some(manifest)),
+        // Rot, or a crash while it was written. Neither is a sign that anything has moved.
+        Found::Damaged => Ok(Some(Manifest::new())),
+        Found::Absent => {
+            let is_new_disk = is_blank_disk(&data.dir)? && disk.map_or(!was_noted, |known| *known != data.birth);
+            if !(is_new_disk || !has_run(node)? || earlier::left(folder, &data.dir, is_on_record)?) {
+                lacks.add(&format!("{DATA}/{MANIFEST}"), "is missing, and so may be any part that it listed");
+            }
+            Ok(None)
+        }
+    }
 }
 
 /// Whether a file system is mounted on this very folder, and has nothing in it.

@@ -87,6 +87,16 @@ impl Part {
     }
 }
 
+/// Whether a part is one of those in `data` itself, which a node never deletes.
+pub(super) fn is_lasting(name: &str) -> bool {
+    name.split('/').count() == 2
+}
+
+/// Whether a part is a folder, or lies in it.
+pub(super) fn is_within(name: &str, folder: &str) -> bool {
+    name.strip_prefix(folder).is_some_and(|rest| rest.is_empty() || rest.starts_with('/'))
+}
+
 /// The names that may be parts, each after the one that it is in. Without `with_inner`, seats and terms are left out.
 pub(super) fn names(data: &Dir, with_inner: bool) -> Result<Vec<String>, FileError> {
     let mut names = vec![DATA.to_owned(), format!("{DATA}/{FRAGMENTS}")];

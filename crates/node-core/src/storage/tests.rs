@@ -208,6 +208,47 @@ async fn a_waiting_node_makes_nothing_and_starts_once_the_loss_is_accepted_or_da
 }
 
 #[tokio::test]
+async fn every_part_that_is_missing_is_named_before_it_is_given_up_and_then_again() {
+    let (machine, _) = Machine::running().await;
+    fs::remove_dir_all(machine.data("council")).unwrap();
+    drop(machine.take(&entries(&machine.data("log"))));
+    drop(machine.take(&[machine.data(SEAT)]));
+    let [council, log, seat] = ["council", "log", SEAT].map(|name| machine.data(name).display().to_string());
+    let all = format!("{council} is missing, {log} has been emptied, and {seat} is missing");
+    assert!(machine.awaited().unwrap().contains(&format!("since {all};")), "{:?}", machine.awaited());
+    assert_eq!(machine.folder().accept_data().unwrap(), Some(all));
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_late_disk_is_waited_for_though_the_manifest_that_listed_it_is_gone() {
+    let (machine, _) = Machine::running().await;
+    let (disk, seats) = (machine.other_disk(), machine.data("seats"));
+    copy(&seats, &disk.path().join("seats"));
+    drop(machine.take(std::slice::from_ref(&seats)));
+    symlink(disk.path().join("seats"), &seats).unwrap();
+    machine.start().await;
+    fs::remove_dir_all(machine.data("")).unwrap();
+    assert!(machine.awaited().is_some_and(|it| it.contains("data/seats is missing")));
+    fs::create_dir(machine.data("")).unwrap();
+    assert!(machine.awaited().is_some_and(|it| it.contains("data/manifest") && it.contains("data/seats is missing")));
+    machine.folder().accept_data().unwrap();
+    machine.start().await;
+}
+
+#[tokio::test]
+async fn a_link_to_a_disk_that_is_lost_can_be_given_up() {
+    for name in ["", "seats"] {
+        let (machine, _) = Machine::running().await;
+        drop(machine.take(&[machine.data(name)]));
+        symlink(machine.beside("lost-disk"), machine.data(name)).unwrap();
+        assert!(machine.folder().accept_data().unwrap().is_some());
+        machine.start().await;
+        machine.fill();
+    }
+}
+
+#[tokio::test]
 async fn a_waiting_node_does_not_start_while_its_files_are_still_coming_back() {
     let (machine, _) = Machine::running().await;
     let (put_back, folder) = (machine.take(&[machine.data("seats")]), machine.folder());
