@@ -33,6 +33,10 @@ impl Store for MemoryStore {
         let (first, last) = Name::shortened_to(short_name).into_inner();
         lock(&self.0).range((slot, first)..=(slot, last)).next().is_some()
     }
+
+    fn slots(&self) -> impl Iterator<Item = Slot> {
+        BTreeSet::from_iter(lock(&self.0).keys().map(|&(slot, _)| slot)).into_iter()
+    }
 }
 
 /// A transport to them. Any node answers at once, and takes any sound fragment.
@@ -60,6 +64,10 @@ impl InMemory {
 }
 
 impl Transport for &InMemory {
+    fn nodes(&self) -> Vec<PublicKey> {
+        self.network().stores.keys().copied().collect()
+    }
+
     async fn call(&self, owner: PublicKey, request: Request) -> Option<Vec<u8>> {
         let (mut network, request) = (self.network(), request.encode());
         if network.absent.contains(&owner) {

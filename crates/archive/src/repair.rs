@@ -56,7 +56,7 @@ impl Repair {
 /// the same. An object that is [out of reach](Census::out_of_reach) is left out, or it would go first for ever.
 pub fn due(census: &Census, slots: &Slots, turn: impl Fn(&Name) -> usize) -> Vec<Repair> {
     let (mut due, threshold) = (Vec::new(), due_at(slots.effective_owners()));
-    for (&name, held) in census.held.iter().filter(|(_, held)| held.count() >= NEEDED) {
+    for (&name, held) in census.held.iter().filter(|(name, _)| census.reaches(name)) {
         let (ease, missing) = (held.count() + LATER_BY * turn(&name), census.answered.without(held));
         if ease <= threshold && missing.count() > 0 {
             due.push((ease, Repair { name, missing, held: held.count() }));

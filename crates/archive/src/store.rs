@@ -22,9 +22,12 @@ pub trait Store {
 
     /// Whether it has a slot's fragment of the object with this [short name](Name::short), as far as it knows without reading.
     fn holds(&self, short_name: u64, slot: Slot) -> bool;
+
+    /// The slots of which it has any fragment, in order. Those that the node no longer owns are to be handed on.
+    fn slots(&self) -> impl Iterator<Item = Slot>;
 }
 
-/// Fragments on disk. Every call blocks, but for [`Store::holds`] and [`DiskStore::slots`], and only calls about one slot wait for each other.
+/// Fragments on disk. Every call blocks, but for [`Store::holds`] and [`Store::slots`], and only calls about one slot wait for each other.
 pub struct DiskStore {
     root: Dir,
     slots: Vec<Shelf>,
@@ -55,11 +58,6 @@ impl DiskStore {
         let store = Self { slots: Slot::all().map(|_| Shelf::default()).collect(), root };
         let errors = store.folders()?.into_iter().filter_map(|slot| store.folder(slot).err()).collect();
         Ok((store, errors))
-    }
-
-    /// The slots of which it has any fragment. Those that the node no longer owns are to be handed on.
-    pub fn slots(&self) -> impl Iterator<Item = Slot> {
-        Slot::all().filter(|&slot| !self.held(slot).is_empty())
     }
 
     /// How many fragments it has.
@@ -191,6 +189,10 @@ impl Store for DiskStore {
 
     fn holds(&self, short_name: u64, slot: Slot) -> bool {
         self.held(slot).range(Name::shortened_to(short_name)).next().is_some()
+    }
+
+    fn slots(&self) -> impl Iterator<Item = Slot> {
+        Slot::all().filter(|&slot| !self.held(slot).is_empty())
     }
 }
 

@@ -29,6 +29,8 @@ pub enum Request {
     Proved(Name, Slot, Range<u32>),
     /// For a bit for each of these slots and each of the objects with these [short names](Name::short): whether it is held.
     Held(BTreeSet<Slot>, Vec<u64>),
+    /// For the slots of which it has any fragment, its own or not.
+    Slots,
 }
 
 impl Request {
@@ -64,7 +66,13 @@ impl Request {
                 };
                 Some(slots.iter().flat_map(|&slot| names.chunks(8).map(move |names| byte(slot, names))).collect())
             }
+            Self::Slots => borsh::to_vec(&BTreeSet::from_iter(store.slots())).ok(),
         };
         Ok(reply.unwrap_or_default())
     }
+}
+
+/// Reads the reply to [`Request::Slots`], in order.
+pub(crate) fn read_slots(reply: &[u8]) -> Option<Vec<Slot>> {
+    borsh::from_slice::<BTreeSet<Slot>>(reply).ok().map(Vec::from_iter)
 }

@@ -1,16 +1,16 @@
 //! Finding the retired batches that the member groups may give up, because their objects cannot be read.
 
-use std::collections::BTreeSet;
 use std::path::Path;
 
+use ledgerline_archive::Losses;
 use ledgerline_client::{Catalogues, Client, files};
-use ledgerline_committee::Class;
+use ledgerline_committee::{Class, PublicKey};
 use ledgerline_ledger::{PartitionId, Ranges, Resolved, Target};
 
 use crate::Failure;
 
 /// The log cannot check this, so each signer counts the fragments itself. Later ones sign for what the first found, if they find it too.
-/// A signature cannot be taken back, so none is given for an object whose owners may only be away.
+/// A signature cannot be taken back, so none is given for an object whose fragments may only be away.
 pub async fn target(client: &Client, id: PartitionId, petition: &Path) -> Result<Target, Failure> {
     let current = client.catch_up().await;
     let partition = current.state.partition(id).map_err(Failure::bad_input)?;
@@ -32,17 +32,24 @@ pub async fn target(client: &Client, id: PartitionId, petition: &Path) -> Result
     })?;
     let names = Vec::from_iter(catalogue.iter().map(|object| object.name));
     let archive = client.follower().archive(Class::Job);
-    let census = archive.held(&names).await;
-    let unreadable = BTreeSet::from_iter(census.lost(&archive.slots));
+    let state = &client.replica().current().state;
+    let passed = |node: &PublicKey| {
+        (!state.roster().is_revoked(node)).then(|| state.passed_slots(node).map_or(0, |passed| passed.slots.into()))
+    };
+    let Losses { lost: unreadable, awaited } = archive.losses(&names, passed).await;
+    if !unreadable.is_empty() && *client.catch_up().await.state.slots() != archive.slots {
+        return Err(Failure::Refused("slots passed to other nodes while the fragments were counted; try again".into()));
+    }
     let mut found = Ranges::default();
     catalogue.iter().filter(|it| unreadable.contains(&it.name)).for_each(|it| found.insert(it.scope.batches.clone()));
     let found = found.without(&found.without(&partition.only_archived(current.state.roster())));
     let batches = begun.unwrap_or_else(|| found.clone());
     if batches.is_empty() || !batches.without(&found).is_empty() {
-        return Err(Failure::Refused(match census.out_of_reach().count() > unreadable.len() {
+        return Err(Failure::Refused(match !awaited.is_empty() {
             true => format!(
-                "owners that do not answer may have the fragments that partition {id} needs; try again once they are back, or \
-                 their slots have passed on"
+                "nodes that do not answer may have the fragments that partition {id} needs. Try again once they are back, or once \
+                 their groups have run `group revoke` on those whose disks are gone for good: {}",
+                Vec::from_iter(awaited.iter().map(PublicKey::to_string)).join(", ")
             ),
             false => format!("those objects of partition {id} have the fragments that they need"),
         }));

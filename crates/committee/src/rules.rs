@@ -197,6 +197,8 @@ features! {
     5 => {
         /// The state has the section of rules 5.
         FifthSection,
+        /// A node that nobody can replace keeps its slots, and the state notes who may have fragments of slots that have passed on.
+        KeptSlots,
         /// An approved job that is refused with nothing opened gives its uploads back.
         ReturnedUploads,
         /// Running figures go with their row group, and when the boundary moves back.

@@ -9,8 +9,8 @@ use futures::{StreamExt, stream};
 use ledgerline_archive::{DiskStore, Name, Slot, Store};
 use ledgerline_client::blocking;
 use ledgerline_committee::Class;
-use ledgerline_ledger::{ENOUGH_SLOTS, Snapshot};
-use tokio::time::{Instant, timeout};
+use ledgerline_ledger::{ENOUGH_SLOTS, Entry, Signed, Snapshot};
+use tokio::time::{Instant, sleep};
 
 use crate::Fragments;
 
@@ -25,11 +25,13 @@ pub(crate) async fn run(fragments: &Fragments) {
     loop {
         let (node, hour) = (&fragments.node, fragments.hour());
         let current = node.caught_up().await;
-        let slots = current.state.slots().clone();
+        let (slots, owed) = (current.state.slots().clone(), current.state.passed_slots(&node.id()));
         let patience = if current.state.roster().is_leaving(&node.id()) { hour.min(LEAVERS_PATIENCE) } else { hour };
         drop(current);
-        let mut is_done = true;
-        if let Some(store) = fragments.shelves.open().await {
+        let store = fragments.shelves.open().await;
+        // A folder that cannot be opened may have any.
+        let mut is_done = !node.keeps_fragments.load(Relaxed);
+        if let Some(store) = store {
             let passed = Vec::from_iter(store.slots().filter(|&slot| slots.owner(slot) != Some(node.id())));
             let hand_on = |slot| {
                 let is_overdue = refused.get(&slot).is_some_and(|since| since.elapsed() >= patience);
@@ -43,10 +45,30 @@ pub(crate) async fn run(fragments: &Fragments) {
             let since = |slot| (slot, refused.get(&slot).copied().unwrap_or_else(Instant::now));
             refused = left.into_iter().flatten().map(since).collect();
             is_done = refused.is_empty();
-            node.keeps_fragments.store(store.count() > 0, Relaxed);
         }
-        let have_moved = |current: &Arc<Snapshot>| (*current.state.slots() != slots).then_some(());
-        _ = timeout(if is_done { hour / 2 } else { patience / 16 }, node.replica().until(have_moved)).await;
+        if let Some(owed) = owed.filter(|_| is_done) {
+            let word = Entry::HandedOn(Signed::new(node.network(), &node.keys().signing, owed));
+            is_done = node.submit(&word).await.is_ok();
+        }
+        take_stock(fragments).await;
+        let has_news = |now: &Arc<Snapshot>| {
+            let is_owed_more = now.state.passed_slots(&node.id()).is_some_and(|it| Some(it) != owed);
+            (is_owed_more || *now.state.slots() != slots).then_some(())
+        };
+        tokio::select! {
+            () = node.replica().until(has_news) => {}
+            () = fragments.strayed.notified() => {}
+            () = sleep(if is_done { hour / 2 } else { patience / 16 }) => {}
+        }
+    }
+}
+
+/// Notes whether the node has any fragment, as far as it or the log knows. Its folder may have been made ahead of time, for a disk of its own.
+pub(crate) async fn take_stock(fragments: &Fragments) {
+    if let Some(store) = fragments.shelves.open().await {
+        let node = &fragments.node;
+        let is_counted_on = node.replica().current().state.passed_slots(&node.id()).is_some();
+        node.keeps_fragments.store(store.count() > 0 || is_counted_on, Relaxed);
     }
 }
 

@@ -24,6 +24,7 @@ use ledgerline_ledger::PartitionId;
 use ledgerline_messages::fragments::Tally;
 use ledgerline_node_core::{Node, NodeError};
 use ledgerline_seat::Seating;
+use tokio::sync::Notify;
 
 use crate::alarms::Alarms;
 use crate::callers::Callers;
@@ -42,6 +43,8 @@ pub struct Fragments {
     callers: Callers,
     catalogues: Catalogues,
     recalls: Recalls,
+    /// Told of a fragment that has been written after its slot passed on.
+    strayed: Arc<Notify>,
     /// This node's latest, of each partition on whose committee it sits.
     tallies: Mutex<BTreeMap<PartitionId, Tally>>,
 }
@@ -49,7 +52,7 @@ pub struct Fragments {
 impl Fragments {
     /// It touches no file until it is asked something, or [runs](Self::run).
     pub fn new(node: Arc<Node>, seating: Arc<Seating>) -> Arc<Self> {
-        let (alarms, callers, catalogues, recalls, tallies) = Default::default();
+        let (alarms, callers, catalogues, recalls, strayed, tallies) = Default::default();
         Arc::new(Self {
             shelves: Shelves::new(node.clone()),
             node,
@@ -58,13 +61,15 @@ impl Fragments {
             callers,
             catalogues,
             recalls,
+            strayed,
             tallies,
         })
     }
 
     /// Does all that nobody asks for. It never ends.
     pub async fn run(self: Arc<Self>) -> Result<(), NodeError> {
-        self.node.replica().until(|current| (!current.state.slots().owners().is_empty()).then_some(())).await;
+        handing::take_stock(&self).await;
+        self.node.replica().until(|current| current.state.has_slots().then_some(())).await;
         tokio::join!(
             handing::run(&self),
             scrubbing::run(&self),

@@ -73,14 +73,17 @@ struct Rest {
 struct Counts {
     partition: PartitionId,
     held: Mutex<BTreeMap<Name, usize>>,
+    /// As its census of them all has found.
+    strayed: BTreeSet<Name>,
 }
 
 impl Round<'_> {
     async fn run(&self, partition: &Partition, seat: usize) -> Option<()> {
         let Fragments { node, catalogues, .. } = self.fragments;
         let objects = catalogues.of(node.follower(), partition, partition.archive().table()?).await?;
-        let counts = Counts { partition: partition.id, held: Mutex::default() };
-        let census = self.count(&counts, Class::Repair, &Vec::from_iter(objects.iter().map(|it| it.name))).await;
+        let census = node.archive(Class::Repair).census(&Vec::from_iter(objects.iter().map(|it| it.name))).await;
+        let counts = Counts { partition: partition.id, held: Mutex::default(), strayed: census.strayed.clone() };
+        self.note(&counts, &census);
         let n = partition.committee.n();
         let turn = |name: &Name| (seat + n - (name.short() % n as u64) as usize) % n;
         let repairs = due(&census, node.replica().current().state.slots(), turn);
@@ -96,13 +99,19 @@ impl Round<'_> {
         Some(())
     }
 
-    /// Takes a census of some objects, and brings the partition's tally up to date.
-    async fn count(&self, counts: &Counts, class: Class, names: &[Name]) -> Census {
-        let census = self.fragments.node.archive(class).held(names).await;
+    /// Counts one object again.
+    async fn count(&self, counts: &Counts, class: Class, name: Name) -> Census {
+        let mut census = self.fragments.node.archive(class).held(&[name]).await;
+        census.strayed.extend(counts.strayed.get(&name));
+        self.note(counts, &census);
+        census
+    }
+
+    /// Brings the partition's tally up to date.
+    fn note(&self, counts: &Counts, census: &Census) {
         let mut held = lock(&counts.held);
         held.extend(census.held.iter().map(|(&name, slots)| (name, slots.count())));
-        lock(&self.fragments.tallies).insert(counts.partition, tally(&held));
-        census
+        lock(&self.fragments.tallies).insert(counts.partition, tally(&held, &counts.strayed));
     }
 
     fn rests(&self, repair: &Repair) -> bool {
@@ -116,7 +125,7 @@ impl Round<'_> {
     async fn repair(&self, counts: &Counts, &Repair { name, held, .. }: &Repair, turn: usize) -> Option<()> {
         (self.credit.is_left() && self.began.elapsed() < 2 * self.period).then_some(())?;
         let (node, class) = (&self.fragments.node, if held < ENOUGH_SLOTS { Class::Rescue } else { Class::Repair });
-        let census = self.count(counts, class, &[name]).await;
+        let census = self.count(counts, class, name).await;
         let repair = due(&census, node.replica().current().state.slots(), |_| turn).pop()?;
         let cost = |read: &Result<Remade, _>| read.as_ref().map_or(0, |remade| repair.cost(remade.fragment_len()));
         let held = match self.credit.spend(self.remake(class, &repair), cost).await? {
@@ -126,7 +135,7 @@ impl Round<'_> {
                 let stored = node.archive(class).deliver(remade).await.count();
                 drop(memory);
                 tracing::info!(%name, held = repair.held, stored, "repaired an object");
-                Some(self.count(counts, class, &[name]).await.held[&name].count())
+                Some(self.count(counts, class, name).await.held[&name].count())
             }
             Err(error) => {
                 tracing::warn!(%name, %error, "cannot repair an object");
@@ -148,11 +157,11 @@ impl Round<'_> {
     }
 }
 
-fn tally(held: &BTreeMap<Name, usize>) -> Tally {
+fn tally(held: &BTreeMap<Name, usize>, strayed: &BTreeSet<Name>) -> Tally {
     Tally {
         objects: held.len() as u64,
         fewest: held.values().copied().min().unwrap_or(SLOTS) as u16,
         scarce: held.values().filter(|&&count| count < ENOUGH_SLOTS).count() as u64,
-        out_of_reach: held.values().filter(|&&count| count < NEEDED).count() as u64,
+        out_of_reach: held.iter().filter(|&(name, &count)| count < NEEDED && !strayed.contains(name)).count() as u64,
     }
 }

@@ -5,6 +5,7 @@ use ledgerline_ledger::{Entry, SLOTS, Signed, SlotRoom};
 use tokio::time::sleep;
 
 use crate::Fragments;
+use crate::serving::LEAST_ROOM;
 
 pub(crate) async fn run(fragments: &Fragments) {
     let node = &fragments.node;
@@ -20,6 +21,7 @@ pub(crate) async fn run(fragments: &Fragments) {
             }
         }
         if let Some(free) = node.free_bytes().ok().filter(|_| objects > 0) {
+            let free = if node.ailments.disk_fails() { 0 } else { free.saturating_sub(LEAST_ROOM) };
             // Its seats may need the other half.
             let room = ((fragments.count() as u64 * (bytes / objects)).saturating_add(free) / 2 / bytes) as usize;
             if let Some(slots) = word(room, current.state.slots().of(&id).count(), current.state.slot_room(&id)) {

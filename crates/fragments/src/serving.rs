@@ -20,7 +20,7 @@ use crate::Fragments;
 /// How long a fragment waits for the blocks that its sender has seen.
 const LAG: Duration = Duration::from_secs(5);
 /// With less room the node takes no fragment, so that its log and its seats have the last of the disk.
-const LEAST_ROOM: u64 = 64 << 20;
+pub(crate) const LEAST_ROOM: u64 = 64 << 20;
 /// What an outsider is charged besides the bytes that it sends and gets: for any request, and for having a whole fragment read.
 const FEE: usize = 256;
 const READING: usize = 8 << 10;
@@ -30,26 +30,32 @@ impl Fragments {
     pub async fn answer(&self, caller: PublicKey, AskOwner(request): AskOwner) -> Vec<u8> {
         let sent = request.len();
         let Some(request) = Request::decode(&request) else { return Vec::new() };
-        let is_put = match &request {
+        let put = match &request {
             Request::Put(name, slot, _) if !self.wants(name, *slot).await => return Vec::new(),
-            request => matches!(request, Request::Put(..)),
+            Request::Put(_, slot, _) => Some(*slot),
+            _ => None,
         };
         let turn = self.callers.turn(caller, self.is_node(&caller)).await;
         let reads_whole = matches!(request, Request::Header(..) | Request::Proved(..));
         self.charge(&caller, sent + if reads_whole { READING } else { FEE });
-        let (node, shelves) = (self.node.clone(), self.shelves.clone());
+        let (node, shelves, strayed) = (self.node.clone(), self.shelves.clone(), self.strayed.clone());
         let reply = blocking(move || {
             let _turn = turn;
-            if is_put && !node.free_bytes().is_ok_and(|free| free >= LEAST_ROOM) {
+            if put.is_some() && !node.free_bytes().is_ok_and(|free| free >= LEAST_ROOM) {
                 return Ok(Vec::new());
             }
-            let reply = shelves.open_or_make(is_put).and_then(|store| match store {
+            let reply = shelves.open_or_make(put.is_some()).and_then(|store| match store {
                 Some(store) => request.answer(&*store),
                 None => request.answer(&MemoryStore::default()),
             });
-            if is_put {
+            if let Some(slot) = put {
                 node.keeps_fragments.store(true, Relaxed);
                 node.ailments.note(Duty::Fragments, reply.is_ok());
+                // The slot's other fragments may have been handed on already, and the node be about to go.
+                if node.replica().current().state.slots().owner(slot) != Some(node.id()) {
+                    strayed.notify_one();
+                    return Ok(Vec::new());
+                }
             }
             reply
         });

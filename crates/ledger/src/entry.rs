@@ -197,6 +197,8 @@ pub enum Entry {
     SlotRoom(Signed<crate::SlotRoom>),
     /// 2t+1 members or more have failed to restore an object.
     Spoilage(Attested<Spoilage>),
+    /// A node has no fragment left of the slots that have passed from it.
+    HandedOn(Signed<crate::Passed>),
 }
 
 impl Entry {
@@ -250,6 +252,7 @@ impl Entry {
             Self::Reading(_) | Self::SlotRoom(_) => Feature::Archive,
             Self::Inability(word) if word.statement.hindrance >= crate::Hindrance::Archive => Feature::Archive,
             Self::JointAlarm(_) => Feature::JointAlarms,
+            Self::HandedOn(_) => Feature::KeptSlots,
             _ => return Rules::FIRST,
         };
         feature.since()

@@ -122,7 +122,7 @@ pub use sample::{BadSample, FEWEST_IN_A_SAMPLE, Sampling, sample_range};
 pub use schedule::{Accounts, Lane};
 pub use series::{Series, SeriesRun};
 pub use signed::{Attested, Dated, DatedSignature, SIGNATURE_LIFE_MS, Signed, Statement};
-pub use slots::{Candidate, ENOUGH_SLOTS, SLOTS, Slot, SlotRoom, SlotSet, Slots};
+pub use slots::{Candidate, ENOUGH_SLOTS, Passed, SLOTS, Slot, SlotRoom, SlotSet, Slots};
 pub use small_cities::SmallCityList;
 pub use snapshot::{CertifiedSnapshot, Checkpoint, Endorsed, Snapshot, SnapshotError, Tip};
 pub use span::Span;

@@ -200,10 +200,11 @@ impl Roster {
 
     /// The seats whose members are not named, and have answered some registration from this one on.
     pub(crate) fn serving_since(&self, registration: u64, committee: &Committee) -> Seats {
-        let was_heard = |id| {
-            !self.named.contains(id) && self.node(id).is_some_and(|node| node.contact.registration >= registration)
-        };
-        (0..committee.n()).filter(|&seat| was_heard(&committee.members[seat].id)).collect()
+        (0..committee.n()).filter(|&seat| self.has_served_since(registration, &committee.members[seat].id)).collect()
+    }
+
+    pub(crate) fn has_served_since(&self, registration: u64, id: &PublicKey) -> bool {
+        !self.named.contains(id) && self.node(id).is_some_and(|node| node.contact.registration >= registration)
     }
 
     pub(crate) fn counted(&self) -> u64 {

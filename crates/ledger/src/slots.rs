@@ -78,6 +78,12 @@ impl SlotSet {
         Self(std::array::from_fn(|word| self.0[word] & !other.0[word]))
     }
 
+    /// Its slots and another's.
+    #[must_use]
+    pub fn with(&self, other: &Self) -> Self {
+        Self(std::array::from_fn(|word| self.0[word] | other.0[word]))
+    }
+
     /// Its slots, in order.
     pub fn iter(&self) -> impl Iterator<Item = Slot> {
         Slot::all().filter(|&slot| self.contains(slot))
@@ -114,7 +120,21 @@ impl Statement for SlotRoom {
     const IS_OF_AN_ERA: bool = true;
 }
 
-/// A node that may own slots: it is not named, leaving or long absent.
+/// The slots that have passed from a node, whose fragments it may still have. It signs this once it has handed them all on.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Passed {
+    /// How many, at most.
+    pub slots: u16,
+    /// When the last did.
+    pub time_ms: u64,
+}
+
+impl Statement for Passed {
+    const DOMAIN: &'static str = "slots handed on";
+    const IS_OF_AN_ERA: bool = true;
+}
+
+/// A node that may own slots: it is not named, long absent, or leaving with another to take its seat.
 #[derive(Clone, Copy, Debug)]
 pub struct Candidate {
     /// The node.

@@ -158,6 +158,7 @@ fn is_forged(network: &Network, entry: &Entry) -> bool {
         Entry::Disclaimer(signed) => signed.verify(network).is_err(),
         Entry::Inability(signed) => signed.verify(network).is_err(),
         Entry::SlotRoom(signed) => signed.verify(network).is_err(),
+        Entry::HandedOn(signed) => signed.verify(network).is_err(),
         Entry::Reading(signed) => signed.verify(network).is_err(),
         Entry::Installation(signed) => signed.verify(network).is_err(),
         Entry::Exclusion(Exclusion::ByDriver(signed)) => signed.verify(network).is_err(),

@@ -1,6 +1,7 @@
 //! Sending, reading and counting fragments. Nothing that an owner says is believed but what it holds, which nobody could check:
 //! one that passed an audit could still withhold.
 
+mod counting;
 mod flight;
 mod gather;
 
@@ -8,21 +9,24 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Range, RangeInclusive};
 
 use ledgerline_committee::PublicKey;
-use ledgerline_ledger::ENOUGH_SLOTS;
 use ledgerline_sharing::{Digest, Seed};
 
+pub use self::counting::{Census, Losses};
 use self::flight::{Event, Flight};
-use self::gather::Gathering;
+use self::gather::{Gathered, Gathering};
 use crate::code::{self, SHARD};
 use crate::repair::Repair;
-use crate::wire::{MOST_PAIRS, Request, STORED};
+use crate::wire::{Request, STORED};
 use crate::{Fragment, Header, Listing, NEEDED, Name, Object, SLOTS, Slot, SlotSet, Slots};
 
 /// How many fragments are sent, or owners asked what they hold, at once. Each [tick](flight) allows as many more.
 pub const AT_ONCE: usize = 64;
 
-/// The way to the owners of slots.
+/// The way to the nodes that store fragments.
 pub trait Transport: Sync {
+    /// Every node on the roster. Any may have fragments of slots that are not its own.
+    fn nodes(&self) -> Vec<PublicKey>;
+
     /// Has a node [answer](Request::answer) a request. It gives up on a node that is silent for long, and on a reply over
     /// [`LONGEST`](crate::wire::LONGEST). Calls may be dropped before they end.
     fn call(&self, owner: PublicKey, request: Request) -> impl Future<Output = Option<Vec<u8>>> + Send;
@@ -52,28 +56,6 @@ pub enum ReadError {
     /// Whoever named it did not build it by the rules. No honest member signs for such a name.
     #[error("the object's fragments do not bear out its header")]
     Malformed,
-}
-
-/// What the owners say that they hold.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Census {
-    /// The slots whose owners have answered.
-    pub answered: SlotSet,
-    /// Those of them that have each object's fragment.
-    pub held: BTreeMap<Name, SlotSet>,
-}
-
-impl Census {
-    /// The objects that cannot be read unless owners return, or somebody has a whole copy.
-    pub fn out_of_reach(&self) -> impl Iterator<Item = Name> {
-        self.held.iter().filter(|(_, held)| held.count() < NEEDED).map(|(&name, _)| name)
-    }
-
-    /// Those that could not be read even if every owner that has not answered had its fragments.
-    pub fn lost(&self, slots: &Slots) -> impl Iterator<Item = Name> {
-        let silent = Slot::all().filter(|&slot| slots.owner(slot).is_some() && !self.answered.contains(slot)).count();
-        self.held.iter().filter(move |(_, held)| held.count() + silent < NEEDED).map(|(&name, _)| name)
-    }
 }
 
 /// The fragments that some slots lack.
@@ -108,12 +90,12 @@ impl<T: Transport> Archive<T> {
     /// Sends the owners of some slots their fragments. Returns the slots whose owners say that they have stored them.
     pub async fn put(&self, object: &Object, slots: &SlotSet) -> SlotSet {
         let header = object.header();
-        let mut order = self.order(&header.name()).into_iter().filter(|&(slot, _)| slots.contains(slot));
+        let mut order = self.owners_places(&header.name()).into_iter().filter(|it| slots.contains(it.slot));
         let mut flight = Flight::new(&self.transport, AT_ONCE * header.fragment_len());
         let (mut stored, mut given_up) = (SlotSet::default(), BTreeSet::new());
         loop {
             let room = window(flight.ticks) - flight.calls.len();
-            for (slot, owner) in order.by_ref().filter(|(_, owner)| !given_up.contains(owner)).take(room) {
+            for Place { slot, node: owner, .. } in order.by_ref().filter(|it| !given_up.contains(&it.node)).take(room) {
                 let sending = self.send(owner, &object.fragment(slot));
                 flight.calls.push(async move { (slot, owner, sending.await) });
             }
@@ -137,48 +119,11 @@ impl<T: Transport> Archive<T> {
         async move { self.transport.call(owner, request).await.is_some_and(|reply| reply == STORED) }
     }
 
-    /// Asks every owner which of some objects it holds. Once [enough](ENOUGH_SLOTS) have answered, the rest have about as long again.
-    pub async fn held(&self, names: &[Name]) -> Census {
-        let mut by_owner = self.slots.by_owner();
-        let order = self.order(names.first().unwrap_or(&Name(Digest::default()))).into_iter();
-        let mut owners = order.filter_map(|(_, owner)| by_owner.remove_entry(&owner)).collect::<Vec<_>>().into_iter();
-        let mut flight = Flight::new(&self.transport, AT_ONCE * names.len() * size_of::<u64>());
-        let (mut answered, mut held) = (SlotSet::default(), vec![SlotSet::default(); names.len()]);
-        let mut last_tick = None;
-        while last_tick.is_none_or(|last| flight.ticks < last) {
-            let room = window(flight.ticks) - flight.calls.len();
-            flight.calls.extend(owners.by_ref().take(room).map(|(owner, own)| self.bitmaps(owner, own, names)));
-            let Some(event) = flight.next().await else { break };
-            let Event::Ended(Some(bitmaps)) = event else { continue };
-            for (slot, bitmap) in bitmaps {
-                answered.insert(slot);
-                let sets = held.iter_mut().enumerate().filter(|(at, _)| bitmap[at / 8] >> (at % 8) & 1 == 1);
-                sets.for_each(|(_, set)| set.insert(slot));
-            }
-            if answered.count() >= ENOUGH_SLOTS && owners.len() == 0 {
-                last_tick.get_or_insert(2 * flight.ticks + 2);
-            }
-        }
-        Census { answered, held: names.iter().copied().zip(held).collect() }
-    }
-
-    /// For each of one owner's slots, a bit for each name.
-    async fn bitmaps(&self, owner: PublicKey, own: Vec<Slot>, names: &[Name]) -> Option<Vec<(Slot, Vec<u8>)>> {
-        let mut bitmaps = vec![Vec::new(); own.len()];
-        for names in names.chunks(MOST_PAIRS / own.len() / 8 * 8) {
-            let request = Request::Held(own.iter().copied().collect(), names.iter().map(Name::short).collect());
-            let (reply, each) = (self.transport.call(owner, request).await?, names.len().div_ceil(8));
-            let reply = Some(reply).filter(|reply| reply.len() == own.len() * each)?;
-            bitmaps.iter_mut().zip(reply.chunks(each)).for_each(|(bitmap, more)| bitmap.extend_from_slice(more));
-        }
-        Some(own.into_iter().zip(bitmaps).collect())
-    }
-
     /// An object's header.
     pub async fn header(&self, name: &Name) -> Result<Header, ReadError> {
         let gathering = Gathering { archive: self, name, needed: 1, spare: 1, bytes: Header::LONGEST };
         let found = gathering.run(|slot| Request::Header(*name, slot), |_, it| Header::decode(name, &it)).await?;
-        Ok(found.into_values().next().expect("one was needed"))
+        Ok(found.values.into_values().next().expect("one was needed"))
     }
 
     /// An object's listings of the drivers in a range of [sample hashes](crate::sample_hash). Only their stripes are fetched.
@@ -217,17 +162,17 @@ impl<T: Transport> Archive<T> {
         if numbers.is_empty() {
             return Ok(Vec::new());
         }
-        let (name, bytes, asked) = (&header.name(), numbers.len() * SHARD, numbers.start as u32..numbers.end as u32);
-        let gathering = Gathering { archive: self, name, needed: NEEDED, spare: NEEDED / 16, bytes };
+        let (name, asked) = (&header.name(), numbers.start as u32..numbers.end as u32);
+        let gathering = self.gathering_shards(name, numbers.len());
         let ask = |slot| Request::Shards(*name, slot, asked.clone());
-        let shards = gathering.run(ask, |_, it| (it.len() == bytes).then_some(it)).await?;
-        let unproved = match self.decode(header, &numbers, shards).await {
+        let Gathered { values, senders } =
+            gathering.run(ask, |_, it| (it.len() == gathering.bytes).then_some(it)).await?;
+        let unproved = match self.decode(header, &numbers, values).await {
             Ok(stripes) => return Ok(stripes),
             Err(shards) => shards,
         };
 
-        let ask = |slot| Request::Proved(*name, slot, asked.clone());
-        let shards = gathering.run(ask, |slot, it| Fragment::proved(header, slot, numbers.clone(), &it)).await?;
+        let shards = self.proved_shards(header, numbers.clone()).await?;
         let stripes = self.decode(header, &numbers, shards).await.map_err(|_| ReadError::Malformed)?;
         let blame = move || {
             let right = code::encode(&stripes);
@@ -237,8 +182,19 @@ impl<T: Transport> Archive<T> {
             )
         };
         let (wrong, stripes) = self.transport.compute(blame).await;
-        wrong.iter().filter_map(|slot| self.slots.owner(slot)).for_each(|owner| self.transport.suspect(owner));
+        wrong.iter().for_each(|slot| self.transport.suspect(senders[&slot]));
         Ok(stripes)
+    }
+
+    async fn proved_shards(&self, header: &Header, numbers: Range<usize>) -> Result<Shards, ReadError> {
+        let (name, asked) = (&header.name(), numbers.start as u32..numbers.end as u32);
+        let ask = |slot| Request::Proved(*name, slot, asked.clone());
+        let check = |slot, reply: Vec<u8>| Fragment::proved(header, slot, numbers.clone(), &reply);
+        Ok(self.gathering_shards(name, numbers.len()).run(ask, check).await?.values)
+    }
+
+    fn gathering_shards<'a>(&'a self, name: &'a Name, stripes: usize) -> Gathering<'a, T> {
+        Gathering { archive: self, name, needed: NEEDED, spare: NEEDED / 16, bytes: stripes * SHARD }
     }
 
     /// The stripes of some shards. It gives the shards back if those are not the object's.
@@ -248,18 +204,31 @@ impl<T: Transport> Archive<T> {
         self.transport.compute(decode).await
     }
 
-    /// The slots that have owners, in an order that those cannot choose. Suspects come last, and every owner's first slot comes
-    /// before any second.
-    fn order(&self, name: &Name) -> Vec<(Slot, PublicKey)> {
-        let mut order = Vec::new();
-        for (owner, own) in self.slots.by_owner() {
-            let lot = Digest::of("whom to ask", &(&self.seed, name, owner));
-            let is_suspect = self.transport.is_suspect(owner);
-            order.extend(own.into_iter().enumerate().map(|(nth, slot)| (is_suspect, nth, lot, slot, owner)));
-        }
-        order.sort();
-        order.into_iter().map(|(.., slot, owner)| (slot, owner)).collect()
+    /// The slots that have owners.
+    fn owners_places(&self, name: &Name) -> BTreeSet<Place> {
+        self.slots.by_owner().into_iter().flat_map(|(owner, own)| self.places(name, owner, own)).collect()
     }
+
+    fn places(
+        &self,
+        name: &Name,
+        node: PublicKey,
+        slots: impl IntoIterator<Item = Slot>,
+    ) -> impl Iterator<Item = Place> {
+        let (is_suspect, lot) = (self.transport.is_suspect(node), Digest::of("whom to ask", &(&self.seed, name, node)));
+        slots.into_iter().enumerate().map(move |(nth, slot)| Place { is_suspect, nth, lot, slot, node })
+    }
+}
+
+/// Where a fragment may be. They sort in an order that nodes cannot choose: suspects come last, and every node's first slot comes
+/// before any second.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Place {
+    is_suspect: bool,
+    nth: usize,
+    lot: Digest,
+    slot: Slot,
+    node: PublicKey,
 }
 
 /// It grows until it has room for a quarter of the slots' being slow, and no further, since this node's own link may be the slow one.

@@ -24,7 +24,7 @@ pub fn stored(object: &Object, slots: &Slots) -> InMemory {
 }
 
 /// What a run must hold, worked out without the header.
-fn expected(listings: &[Listing], drivers: &RangeInclusive<u64>) -> Vec<Listing> {
+pub fn expected(listings: &[Listing], drivers: &RangeInclusive<u64>) -> Vec<Listing> {
     let mut run =
         Vec::from_iter(listings.iter().filter(|it| drivers.contains(&sample_hash(&it.upload.driver))).cloned());
     run.sort_by_key(|it| (sample_hash(&it.upload.driver), it.position));
@@ -92,19 +92,23 @@ fn an_object_is_not_lost_while_owners_that_do_not_answer_could_make_up_256_fragm
         owners.network().absent.extend((0..away).filter_map(|index| slots.owner(slot(index))));
         let census = block_on(archive.held(&[object.header().name()]));
         assert_eq!(census.out_of_reach().count(), 1);
-        census.lost(&slots).count()
+        block_on(archive.losses(&[object.header().name()], |_| Some(0))).lost.len()
     };
     assert_eq!([lost(0, SLOTS), lost(200, 56), lost(200, 55), lost(255, 0)], [0, 0, 1, 1]);
 }
 
 /// Some owners, whose replies are changed on the way. Given `None`, they never answer.
-struct Lying {
-    owners: InMemory,
-    liars: BTreeSet<PublicKey>,
-    lie: Option<fn(&Request, &mut Vec<u8>)>,
+pub struct Lying {
+    pub owners: InMemory,
+    pub liars: BTreeSet<PublicKey>,
+    pub lie: Option<fn(&Request, &mut Vec<u8>)>,
 }
 
 impl Transport for &Lying {
+    fn nodes(&self) -> Vec<PublicKey> {
+        (&self.owners).nodes()
+    }
+
     async fn call(&self, owner: PublicKey, request: Request) -> Option<Vec<u8>> {
         let mut reply = (&self.owners).call(owner, Request::decode(&request.encode())?).await?;
         match self.lie {
@@ -232,6 +236,6 @@ fn a_node_can_spawn_a_repair() {
     let (owners, slots) = (InMemory::default(), Slots::default());
     let repair = repair::Repair { name: Name(Digest::default()), missing: SlotSet::default(), held: 0 };
     is_send(archive(&owners, &slots).repair(&repair));
-    is_send(archive(&owners, &slots).held(&[]));
+    is_send(archive(&owners, &slots).census(&[]));
     assert_eq!(block_on(archive(&owners, &slots).repair(&repair)), Err(ReadError::TooFew { found: 0 }));
 }

@@ -133,7 +133,7 @@ impl World {
     fn repair(&mut self, step: u64) {
         let answered = self.honest.iter().chain(self.lying.iter()).collect();
         for seat in (LIARS..SEATS).filter(|&seat| seat as u64 % 3 == step % 3) {
-            let mut census = Census { answered, held: self.held.clone() };
+            let mut census = Census { answered, held: self.held.clone(), ..Census::default() };
             for name in self.claimed() {
                 census.held.entry(name).and_modify(|held| *held = held.iter().chain(self.lying.iter()).collect());
             }

@@ -8,6 +8,7 @@ mod format;
 mod slots;
 mod slow;
 mod store;
+mod strays;
 
 use std::collections::BTreeSet;
 

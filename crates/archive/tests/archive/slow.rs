@@ -20,6 +20,10 @@ struct Slow {
 }
 
 impl Transport for &Slow {
+    fn nodes(&self) -> Vec<PublicKey> {
+        (&self.owners).nodes()
+    }
+
     async fn call(&self, owner: PublicKey, request: Request) -> Option<Vec<u8>> {
         let lies = self.liars.contains(&owner);
         sleep(if lies { PATIENCE } else { Duration::from_millis(60) }).await;

@@ -221,7 +221,12 @@ async fn leave(home: &Home, indices: &[usize], shares_only: bool) -> anyhow::Res
         }
     }
     home.remember(&client);
-    Ok(())
+    let current = client.replica().current();
+    let is_cut_short =
+        |(index, id): &(&usize, _)| !is_running(&all[*index]) && current.state.passed_slots(id).is_some();
+    let Some((index, _)) = indices.iter().zip(ids).find(is_cut_short) else { return Ok(()) };
+    Err(Failure::Late(format!("node {index} has stopped with fragments to hand on. Start it, and run this again"))
+        .into())
 }
 
 /// Returns once the log is seen to stand still under a council of which too few are `running`.

@@ -6,13 +6,16 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use ledgerline_archive::{Object, Scope, Slot};
+use ledgerline_cli::local::folders;
 use ledgerline_committee::Class;
 use ledgerline_ledger::{PartitionId, Snapshot};
+use ledgerline_node::{Config, Limits};
 use serde_json::{Value, json};
 use tokio::runtime::Runtime;
 
 use crate::archiving::{await_archived, await_partition};
 use crate::harness::{Cooperative, eventually, in_time};
+use crate::jobs::logged;
 use crate::log::connect;
 use crate::retiring::{key_of, with_retired_rows};
 use crate::trips::UNGUARDED;
@@ -119,6 +122,66 @@ fn owners_that_have_no_seat_and_come_back_without_their_fragments_are_sent_them_
         network.restart();
         eventually("it has them again", || before.iter().all(|file| file.exists()));
     }
+}
+
+/// They refuse fragments from under 64 MB of room.
+fn restart_without_room(network: &Cooperative) {
+    let limits = Limits { disk_gb: Some(0.06), ..Limits::default() };
+    for folder in folders(network.dir()).unwrap() {
+        folder.configure(&Config { limits, ..folder.config().unwrap() }).unwrap();
+    }
+    network.restart();
+}
+
+#[test]
+fn an_object_is_read_when_every_node_stands_aside_and_when_no_fragment_is_with_its_owner() {
+    let network = archived_under(&format!("{USUAL_HOURS} --nodes 5"));
+    let before = copy(&network, "before");
+    network.kill(&[0, 1, 2, 3, 4]);
+    folders(network.dir()).unwrap().iter().for_each(|folder| folder.leave().unwrap());
+    restart_without_room(&network);
+    Runtime::new().unwrap().block_on(async {
+        let client = connect(&network).await;
+        let have_asked = |now: &Arc<Snapshot>| now.state.roster().nodes().all(|it| it.contact.leaving).then_some(());
+        in_time("all ask to leave", client.replica().until(have_asked)).await;
+    });
+    assert_eq!(copy(&network, "aside"), before);
+
+    let members = network.members(0);
+    let spare = (0..5).find(|index| !members.contains(index)).unwrap();
+    network.kill(&[0, 1, 2, 3, 4]);
+    for slot in members.iter().flat_map(|&index| files(&network.data(index).join("fragments"))).filter(|it| it.is_dir())
+    {
+        _ = fs::rename(&slot, network.data(spare).join("fragments").join(slot.file_name().unwrap()));
+    }
+    network.restart();
+    await_fragments(&network, 0);
+    assert_eq!((copy(&network, "strayed"), &standing(&network)["unreadable_objects"]), (before, &json!(0)));
+}
+
+#[test]
+fn a_leaver_that_stops_with_fragments_has_not_left() {
+    let network = archived_under(&format!("{USUAL_HOURS} --nodes 5 --council 4"));
+    let members = network.members(0);
+    let spare = (0..5).find(|index| !members.contains(index)).unwrap();
+    network.kill(&members);
+    restart_without_room(&network);
+    let leave = || network.local("leave", &format!("{spare} --shares-only --timeout 180s"));
+    std::thread::scope(|scope| {
+        let leaving = scope.spawn(leave);
+        eventually("it is refused", || !logged(&network, [spare], "which have not taken their fragments").is_empty());
+        network.kill(&[spare]);
+        leaving.join().unwrap().fails(4, "has stopped with fragments to hand on");
+    });
+}
+
+#[test]
+fn a_node_leaves_though_it_has_a_folder_for_the_fragments_of_an_archive_that_has_yet_to_begin() {
+    let network = Cooperative::up("--nodes 5 --committee 4 --council 4 --grace 4s");
+    network.kill(&[4]);
+    fs::create_dir(network.data(4).join("fragments")).unwrap();
+    network.restart();
+    network.local("leave", "4 --timeout 180s").ok();
 }
 
 /// Else anybody could fill every disk.

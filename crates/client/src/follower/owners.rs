@@ -34,7 +34,7 @@ const GRUDGE: Duration = Duration::from_secs(600);
 /// When each suspect last gave cause.
 pub(super) type Suspects = Arc<Mutex<BTreeMap<PublicKey, Instant>>>;
 
-/// The links to the owners under one dealing.
+/// The links to the owners under one dealing, and to the rest of the roster.
 pub struct Owners {
     endpoint: Endpoint,
     class: Class,
@@ -52,12 +52,12 @@ struct Line {
 impl Follower {
     /// The archive, under the slots of the current state. Take a fresh one for each operation. What it sends is of some class.
     pub fn archive(&self, class: Class) -> Archive<Owners> {
-        let slots = self.replica.current().state.slots().clone();
+        let current = self.replica.current();
         let line = |peer| Line { peer, room: Semaphore::new(TO_ONE), failures: 0.into() };
-        let lines = slots.owners().iter().filter_map(|&id| Some((id, line(self.peer(&id)?)))).collect();
+        let lines = current.state.roster().nodes().map(|node| (node.id, line(self.find(node)))).collect();
         lock(&self.suspects).retain(|_, since| since.elapsed() < GRUDGE);
         let transport = Owners { endpoint: self.endpoint.clone(), class, lines, suspects: self.suspects.clone() };
-        Archive { transport, slots, seed: Seed::fresh() }
+        Archive { transport, slots: current.state.slots().clone(), seed: Seed::fresh() }
     }
 
     /// The bytes a second that this machine's link is taken to carry.
@@ -78,13 +78,17 @@ impl Owners {
 }
 
 impl Transport for Owners {
+    fn nodes(&self) -> Vec<PublicKey> {
+        self.lines.keys().copied().collect()
+    }
+
     async fn call(&self, owner: PublicKey, request: Request) -> Option<Vec<u8>> {
         let Line { peer, room, failures } = self.lines.get(&owner)?;
         let before = failures.load(Relaxed);
         let _room = room.acquire().await.ok().filter(|_| failures.load(Relaxed) == before)?;
         let bytes = request.encode();
         let patience = match request {
-            Request::Put(..) | Request::Held(..) => PATIENCE + self.travel(AT_ONCE * bytes.len()),
+            Request::Put(..) | Request::Held(..) | Request::Slots => PATIENCE + self.travel(AT_ONCE * bytes.len()),
             Request::Header(..) | Request::Shards(..) | Request::Proved(..) => READERS_PATIENCE,
         };
         drop(request);

@@ -97,6 +97,7 @@ impl State {
             Entry::Cancel(cancellation) => self.cancel(network, now, cancellation),
             Entry::Inability(inability) => self.give_up(network, now, inability),
             Entry::SlotRoom(word) => self.note_slot_room(network, word).map(|()| None),
+            Entry::HandedOn(word) => self.note_handed_on(network, word).map(|()| None),
             Entry::Reading(word) => self.allow_reading(network, now, word).map(|()| None),
             Entry::Abort(job) => self.abort(network, now, *job),
             Entry::Resolution(resolved) => self.resolve(network, now, resolved),

@@ -3,16 +3,20 @@
 //! A new field of the whole state goes in [`Fifth`]. One that begins and ends with a partition, a committee or a job goes in that,
 //! with `#[borsh(skip)]`, and is added to both functions here. [`State::begin_rules_5`] gives either its first value.
 
+use std::collections::BTreeMap;
 use std::io::{self, Read, Write};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use ledgerline_committee::PublicKey;
 
 use super::State;
 
 /// Under earlier rules every field must keep its default.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Fifth {
+    /// The nodes that may have fragments of slots that are no longer theirs.
+    pub passed: Arc<BTreeMap<PublicKey, crate::Passed>>,
     pub returns: super::returning::Returns,
     /// The standing study of each run that has held a sample, by the run's version.
     pub sampled_runs: Arc<std::collections::BTreeMap<crate::Position, crate::JobId>>,
@@ -21,6 +25,7 @@ pub(crate) struct Fifth {
 impl State {
     /// Works out, at the switch, what earlier rules did not keep, and mends what they kept wrongly.
     pub(super) fn begin_rules_5(&mut self) {
+        self.mend_slots();
         self.recall_earlier_versions();
         self.drop_stale_figures();
     }

@@ -9,7 +9,9 @@ use ledgerline_sharing::Digest;
 
 use super::State;
 use crate::slots::HOUR_MS;
-use crate::{Candidate, Draw, Entry, Moment, Network, Node, Rejection, SLOTS, Signed, SlotRoom, Slots};
+use crate::{
+    Candidate, Draw, Entry, Feature, Moment, Network, Node, Passed, Rejection, SLOTS, Signed, Slot, SlotRoom, Slots,
+};
 
 /// Absent owners keep their slots for an hour, but only while they have no more than this. Nothing can be repaired into those slots,
 /// and a roster may be replaced as fast as its committees are repaired.
@@ -39,7 +41,35 @@ impl State {
 
     /// Has the slots dealt at the end of this block, and from then on.
     pub fn begin_slots(&mut self) {
-        if self.fourth.slotting.due_ms.is_none() {
+        if !self.has_slots() {
+            Arc::make_mut(&mut self.fourth.slotting).due_ms = Some(0);
+        }
+    }
+
+    /// Whether they are being dealt. Even so none may have an owner.
+    pub fn has_slots(&self) -> bool {
+        self.fourth.slotting.due_ms.is_some()
+    }
+
+    /// The slots that have passed from a node, unless it has said that it has handed on their fragments.
+    pub fn passed_slots(&self, node: &PublicKey) -> Option<Passed> {
+        self.fifth.passed.get(node).copied()
+    }
+
+    pub(super) fn note_handed_on(&mut self, network: &Network, word: &Signed<Passed>) -> Result<(), Rejection> {
+        self.passed_slots(&word.signer).filter(|passed| *passed == word.statement).ok_or(Rejection::Repeated)?;
+        word.verify(network)?;
+        Arc::make_mut(&mut self.fifth.passed).remove(&word.signer);
+        Ok(())
+    }
+
+    /// Earlier rules left slots without owners, and did not note whose they had been. So any other node may have an owner's share.
+    pub(super) fn mend_slots(&mut self) {
+        if self.has_slots() {
+            let owners = self.slots().owners();
+            let share = Passed { slots: (SLOTS / owners.len().max(1)) as u16, time_ms: 0 };
+            let others = self.roster.nodes().filter(|node| !owners.contains(&node.id));
+            self.fifth.passed = Arc::new(others.map(|node| (node.id, share)).collect());
             Arc::make_mut(&mut self.fourth.slotting).due_ms = Some(0);
         }
     }
@@ -75,7 +105,7 @@ impl State {
     /// Brings their next dealing forward, after an entry by which an owner may have ceased to be a candidate.
     pub(super) fn hasten_slots(&mut self, entry: &Entry) {
         let is_due = match entry {
-            _ if self.fourth.slotting.due_ms.is_none() => false,
+            _ if !self.has_slots() => false,
             Entry::Node { contact, .. } => {
                 self.roster.is_leaving(&contact.signer) && self.slots().owners().contains(&contact.signer)
             }
@@ -103,7 +133,7 @@ impl State {
         if self.turnout(network).is_met() || next.slots.owners().is_empty() {
             let absent = next.slots.owners().iter().filter(|id| self.roster.is_merely_absent(id));
             next.absent_ms = absent.map(|id| (*id, *next.absent_ms.get(id).unwrap_or(&now.time_ms))).collect();
-            let candidates = self.slot_candidates(&next, now.time_ms.saturating_sub(hour_ms));
+            let candidates = self.slot_candidates(network, &next, now.time_ms.saturating_sub(hour_ms));
             let groups = self.roster.groups().members(network).len();
             let cap = Slots::cap(network.parameters().committee_size as usize, groups);
             if next.slots.deal(&candidates, cap, &next.beacon, now.time_ms >= next.evening_ms) {
@@ -113,12 +143,35 @@ impl State {
         if next.slots != *self.slots() {
             self.changed_ms = now.time_ms;
         }
+        if self.has(Feature::KeptSlots) {
+            self.note_passed(&next.slots, now);
+        }
         self.fourth.slotting = Arc::new(next);
+    }
+
+    fn note_passed(&mut self, next: &Slots, now: Moment) {
+        let mut all = BTreeMap::clone(&self.fifth.passed);
+        let last_owner = |slot| self.slots().owner(slot).filter(|&last| next.owner(slot) != Some(last));
+        for node in Slot::all().filter_map(last_owner) {
+            let passed = all.entry(node).or_default();
+            *passed = Passed { slots: (passed.slots + 1).min(SLOTS as u16), time_ms: now.time_ms };
+        }
+        all.retain(|id, _| self.roster.node(id).is_some());
+        self.fifth.passed = Arc::new(all);
+    }
+
+    /// A node that nobody can replace keeps its slots, as it keeps its seat. Those who fill a committee can own three quarters.
+    ///
+    /// No registration waits for a leaver, so it is gone only once it has missed two.
+    fn must_keep_slots(&self, network: &Network, node: &Node) -> bool {
+        self.has(Feature::KeptSlots)
+            && self.is_stranded(network, &node.id)
+            && self.roster.has_served_since(self.roster.counted().saturating_sub(1), &node.id)
     }
 
     /// An owner that has been absent only since `lately_ms` may keep its slots, and gets no more. If those are too many, the groups
     /// that have most of them lose theirs. So liars who stay away push out no group that has fewer absent than each of them.
-    fn slot_candidates(&self, slotting: &Slotting, lately_ms: u64) -> Vec<Candidate> {
+    fn slot_candidates(&self, network: &Network, slotting: &Slotting, lately_ms: u64) -> Vec<Candidate> {
         let lately_absent = |node: &Node| {
             slotting.absent_ms.get(&node.id).filter(|&&since_ms| since_ms > lately_ms)?;
             Some(slotting.slots.of(&node.id).count())
@@ -127,7 +180,7 @@ impl State {
         self.roster.nodes().for_each(|node| *absent.entry(node.group).or_default() += lately_absent(node).unwrap_or(0));
         let fits = |own: usize| absent.values().filter(|&&other| other <= own).sum::<usize>() <= MOST_ABSENT;
         let candidate = |node: &Node| {
-            let room = match self.roster.is_candidate(&node.id) {
+            let room = match self.roster.is_candidate(&node.id) || self.must_keep_slots(network, node) {
                 true => self.slot_room(&node.id),
                 false => lately_absent(node).filter(|_| fits(absent[&node.group]))?,
             };

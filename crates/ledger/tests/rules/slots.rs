@@ -3,6 +3,7 @@
 use ledgerline_ledger::*;
 
 use crate::fixture::*;
+use crate::resolutions::resolve;
 
 const NODES: u32 = 8;
 /// A quarter of the epoch.
@@ -39,6 +40,101 @@ fn a_leavers_slots_pass_on_in_the_same_block() {
     log.ask_to_leave(7);
     log.end_block_of(0);
     assert_eq!((counts(&log, NODES)[7], counts(&log, NODES).iter().sum()), (0, SLOTS));
+}
+
+/// With so many seats, nodes and groups.
+fn archiving_under(rules: Rules, (seats, nodes, groups): (u32, u32, u32)) -> Log {
+    let mut charter = charter(nodes, 0);
+    charter.parameters.committee_size = seats;
+    charter.groups = (0..groups).map(|group| key("group", group).public()).collect();
+    let network = Network::founded_under(charter, rules).unwrap().under(rules);
+    let grouping: fn(u32) -> u32 = if groups == 4 { |node| node % 4 } else { |node| node };
+    let mut log = Log { state: State::founding(&network), network, grouping, ..Log::empty(4, 0) }.filled();
+    log.state.begin_slots();
+    log.go_round();
+    log
+}
+
+fn stand_aside(log: &mut Log, nodes: impl IntoIterator<Item = u32>) {
+    for node in nodes {
+        log.ask_to_leave(node);
+        log.end_block_of(0);
+    }
+}
+
+fn owned(log: &Log) -> usize {
+    Slot::all().filter(|&slot| log.state.slots().owner(slot).is_some()).count()
+}
+
+#[test]
+fn nodes_that_nobody_can_replace_keep_their_slots_until_somebody_can() {
+    for (seats, groups) in [(4, 4), (13, 13)] {
+        let mut log = archiving_under(Rules::current(), (seats, seats, groups));
+        let before = counts(&log, seats);
+        stand_aside(&mut log, 0..seats);
+        (0..8).for_each(|_| log.wait(HOUR_MS / 4));
+        assert_eq!(counts(&log, seats), before);
+
+        (seats..2 * seats).for_each(|node| {
+            let vouch = log.vouch(node % groups, key("node", node).public(), Role::Node);
+            let contact = Contact { voucher: vouch.signer, ..log.contact(node, 0).statement };
+            log.apply(&log.announce(vouch, Signed::new(&log.network, &key("node", node), contact))).unwrap();
+        });
+        log.wait(HOUR_MS / 4);
+        assert_eq!((counts(&log, seats).iter().sum::<usize>(), owned(&log)), (0, SLOTS));
+    }
+}
+
+#[test]
+fn however_many_stand_aside_every_slot_has_an_owner() {
+    for size @ (_, nodes, _) in [(4, 5, 4), (4, 8, 4), (13, 13, 13), (13, 20, 20)] {
+        let mut log = archiving_under(Rules::current(), size);
+        for node in 0..nodes {
+            stand_aside(&mut log, [node]);
+            assert!(owned(&log) >= 3 * SLOTS / 4, "{size:?}: {} are owned without node {node}", owned(&log));
+        }
+    }
+}
+
+#[test]
+fn a_stranded_node_keeps_its_slots_though_it_is_late_for_a_registration_but_not_if_it_misses_two() {
+    let mut log = archiving_under(Rules::current(), (4, 4, 4));
+    stand_aside(&mut log, [3]);
+    let after_each = [(); 2].map(|()| {
+        log.epoch_of(0..3);
+        log.wait(HOUR_MS / 4);
+        counts(&log, 4)[3]
+    });
+    assert_eq!(after_each, [256, 0]);
+}
+
+#[test]
+fn slots_that_rules_4_left_to_nobody_have_owners_after_the_switch_and_their_last_are_waited_for() {
+    let mut log = archiving_under(Rules(4), (4, 4, 4));
+    stand_aside(&mut log, 1..4);
+    assert_eq!(counts(&log, 4), [512, 0, 0, 0]);
+    resolve(&mut log, Resolution::Upgrade { rules: Rules(5), not_before_ms: 0 }, &[0, 1, 2]).unwrap();
+    log.network = log.network.clone().under(Rules(5));
+    log.end_block_of(0);
+    assert_eq!(owned(&log), SLOTS);
+    assert!((1..4).all(|node| log.state.passed_slots(&key("node", node).public()).is_some_and(|it| it.slots >= 512)));
+}
+
+#[test]
+fn the_log_counts_on_a_last_owner_until_that_says_that_it_has_handed_on_all_that_has_passed_from_it() {
+    let mut log = archiving();
+    let passed = |log: &Log, node| log.state.passed_slots(&key("node", node).public());
+    let say = |log: &mut Log, node, passed| {
+        log.apply(&Entry::HandedOn(Signed::new(&log.network, &key("node", node), passed))).map(drop)
+    };
+    log.apply(&log.join(NODES, 0)).unwrap();
+    log.wait(HOUR_MS / 4);
+    let early = passed(&log, 7).unwrap();
+    stand_aside(&mut log, [7]);
+    let all = passed(&log, 7).unwrap();
+    assert_eq!((early.slots, all.slots), (4, 128));
+    let outcomes = [(7, early), (NODES, all), (7, all), (7, all)].map(|(node, word)| say(&mut log, node, word).is_ok());
+    assert_eq!((outcomes, passed(&log, 7)), ([false, false, true, false], None));
 }
 
 #[test]
