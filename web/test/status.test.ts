@@ -1,7 +1,7 @@
 // The network's page, and a node's own, say what is wrong and what is not.
 
 import assert from "node:assert/strict";
-import { readFileSync, readdirSync, writeFileSync } from "node:fs";
+import { readFileSync, readdirSync, rmSync, writeFileSync } from "node:fs";
 import { type TestContext, after, before, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import type { Browser } from "playwright-core";
@@ -42,7 +42,8 @@ async function ownPage({ run, dir }: Network, index: number, limit = "") {
   await run("local", "start", dir, String(index));
   const page = await device(browser, PHONE);
   const text = () => page.goto(`http://${status}/`).then(() => page.locator("main > p").first().innerText());
-  return (words: string) => eventually(async () => (await text()).includes(words));
+  const says = (words: string) => eventually(async () => (await text()).includes(words));
+  return Object.assign(says, { page, metrics: async () => (await fetch(`http://${status}/metrics`)).text() });
 }
 
 test("the page names the stopped nodes that a partition's shares are with, and outlasts a refusal", async (context) => {
@@ -81,6 +82,8 @@ test("a full partition is an alarm, and a node that has left in good order is no
   const [councillorSays, lastSays] = [await ownPage(network, councillor), await ownPage(network, last)];
   await network.run("local", "leave", network.dir, String(councillor), "--shares-only");
   await councillorSays("sits on the council until another node can take its place");
+  await see(page, "wait for others to take their places on the council");
+  assert.match((await command(network, "status")).text, /add a node with open council ports/);
 
   const { id, pid } = (await network.run("local", "nodes", network.dir))[last];
   const groups = readdirSync(`${network.dir}/keys`).filter((name) => name.startsWith("group-"));
@@ -141,4 +144,64 @@ test("a node that no other can replace is told so, and leaves once one is added"
   await says("can be switched off");
   await see(page, "Every committee can save trips");
   assert.match((await command(network, "status")).text, /^4 nodes, /m);
+});
+
+test("a node near its limit that nobody can replace is told both", async (context) => {
+  const { network } = await watched(context, "--nodes 4 --committee 4");
+  const says = await ownPage(network, 3, "disk_gb = 1e-9");
+  await says("Near one of its limits, so it has asked to be relieved. It wants to leave, and no other node can take");
+});
+
+test("nothing that is lost while the log stands still is called safe", async (context) => {
+  const options = "--nodes 5 --council 5 --committee 4 --indexed-rows 16 --archive-after 1s";
+  const { network, page } = await watched(context, options);
+  const partition = async () => (await network.run("status"))[0].partitions[0];
+  await load(network, crowd("miami", 7, 1000));
+  await eventually(async () => (await partition()).archive?.fewest_fragments === 1024);
+  await see(page, /ago the scarcest had 1024 of its 1024 fragments/);
+
+  const members: string[] = (await partition()).members;
+  const listed = await network.run("local", "nodes", network.dir);
+  const survivor = listed.findIndex(({ id }) => members.includes(id));
+  const wiped = listed.filter((_, index) => index !== survivor);
+  const emptied = wiped.findLast(({ id }) => members.includes(id));
+  const [survivorSays, emptiedSays] = [await ownPage(network, survivor), await ownPage(network, emptied.index)];
+  const running = async () => (await network.run("local", "nodes", network.dir)).filter((it) => it.running);
+  for (const { pid, index } of await running()) if (index !== survivor) process.kill(pid, "SIGKILL");
+  await eventually(async () => (await running()).length === 1);
+  for (const { index } of wiped) rmSync(`${network.dir}/nodes/${index}/data`, { recursive: true });
+
+  await see(page, "archived objects had too few fragments to be read");
+  const [spare] = wiped.filter(({ id }) => !members.includes(id));
+  await page.getByRole("row", { name: `${spare.id.slice(0, 12)} fragments of the archive` }).waitFor();
+  const printed = (await command(network, "status")).text;
+  for (const alarm of [await page.getByText("Keep their disks").innerText(), printed]) {
+    assert.match(alarm, new RegExp(`Keep their disks.*${spare.id}`));
+  }
+  const { archive, archive_age_ms, holders } = await partition();
+  assert.ok(archive.fewest_fragments < 256 && archive.unreadable_objects > 0 && archive_age_ms >= 0);
+  assert.equal(holders.length, 1);
+  assert.match(
+    await survivorSays.metrics(),
+    /\nledgerline_unreadable_objects [1-9][^]*\nledgerline_census_age_seconds /,
+  );
+  await inspect(page, "phone-stopped");
+
+  await network.run("local", "start", network.dir);
+  await see(page, new RegExp(`come back without their shares.*${emptied.id}`));
+  await see(page, "too few of the nodes that are present hold the shares");
+  await see(page, "the groups must recover the log");
+  assert.equal(await page.locator(".seats .ready").count(), 0);
+  assert.equal((await partition()).holders.length, 1);
+  await inspect(page, "phone-emptied");
+  await emptiedSays("It has lost its shares");
+  await inspect(emptiedSays.page, "phone-emptied-node");
+  await survivorSays("Keep its disk");
+  await survivorSays.page.getByRole("row", { name: /sitting.*unknown/ }).waitFor();
+  const doctor = await command(network, "node", "doctor", `${network.dir}/nodes/${emptied.index}`);
+  assert.match(doctor.text, /PROBLEM log .*recover the log[^]*PROBLEM shares /);
+
+  await page.route("**/v1/**", () => {});
+  await see(page, "No gateway has answered since");
+  await see(page, "come back without their shares");
 });

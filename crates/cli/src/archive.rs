@@ -6,12 +6,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use clap::Subcommand;
-use futures::future::join_all;
-use ledgerline_archive::{NEEDED, Name, Object, SLOTS, WholeCopy};
-use ledgerline_client::{Catalogues, Client, archive_alarm, blocking, tally};
+use ledgerline_archive::{Name, Object, WholeCopy};
+use ledgerline_client::{Catalogues, Client, blocking};
 use ledgerline_committee::Class;
 use ledgerline_disk::{Dir, Found};
-use ledgerline_ledger::{ENOUGH_SLOTS, Partition, State};
+use ledgerline_ledger::{ENOUGH_SLOTS, Partition};
 use ledgerline_messages::fragments::Tally;
 use serde_json::{Value, json};
 
@@ -55,7 +54,7 @@ impl Command {
     }
 }
 
-/// Every object that the log had confirmed when this was called.
+/// Every object that the log had confirmed when this was called, and that the groups have not given up.
 async fn catalogued(client: &Client) -> Vec<Name> {
     let (catalogues, mut names) = (Catalogues::default(), BTreeSet::new());
     for id in client.catch_up().await.state.partitions().map(|partition| partition.id) {
@@ -63,8 +62,8 @@ async fn catalogued(client: &Client) -> Vec<Name> {
             let current = client.replica().current();
             let partition = current.state.partition(id).ok();
             let Some((partition, table)) = partition.and_then(|it| Some((it, it.archive().table()?))) else { break };
-            if let Some(objects) = catalogues.of(client.follower(), partition, table).await {
-                names.extend(objects.iter().map(|object| object.name));
+            if let Some(kept) = catalogues.kept(client.follower(), partition, table).await {
+                names.extend(kept);
                 break;
             }
             tokio::time::sleep(GLANCE).await;
@@ -136,11 +135,6 @@ fn unless_any(objects: usize, why: &str) -> Result<(), Failure> {
     (objects == 0).then_some(()).ok_or_else(|| Failure::Late(format!("{objects} objects {why}")))
 }
 
-/// Each partition's latest census.
-pub async fn tallies(client: &Client, state: &State) -> Vec<Option<Tally>> {
-    join_all(state.partitions().map(|partition| tally(client.follower(), partition, GLANCE))).await
-}
-
 pub fn record(partition: &Partition, tally: Option<Tally>) -> Value {
     json!(partition.archive().table().map(|table| json!({
         "objects": table.directory.catalogue.count(),
@@ -148,20 +142,4 @@ pub fn record(partition: &Partition, tally: Option<Tally>) -> Value {
         "scarce_objects": tally.map(|it| it.scarce),
         "unreadable_objects": tally.map(|it| it.out_of_reach),
     })))
-}
-
-pub fn say(state: &State, tallies: &[Option<Tally>], output: Output) {
-    let tables = state.partitions().filter_map(|partition| partition.archive().table());
-    let objects: u64 = tables.map(|table| table.directory.catalogue.count()).sum();
-    if objects > 0 {
-        let rows: u64 = state.partitions().map(Partition::archived_rows).sum();
-        let scarcest = match tallies.iter().flatten().map(|tally| tally.fewest).min() {
-            Some(fewest) => format!("the scarcest has {fewest} of its {SLOTS} fragments, and needs {NEEDED}"),
-            None => "no member has counted their fragments yet".into(),
-        };
-        output.say(format!("Archived: {rows} padded rows, and {objects} objects; {scarcest}"));
-    }
-    let alarms =
-        state.partitions().zip(tallies).filter_map(|(partition, tally)| archive_alarm(partition.id, (*tally)?));
-    alarms.for_each(|alarm| output.say(alarm));
 }

@@ -8,9 +8,12 @@ use std::time::Duration;
 use futures::future::{join_all, ready};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use ledgerline_client::{Backlog, Client, Upgrade, age, alarms, has_left, is_current};
-use ledgerline_committee::PublicKey;
-use ledgerline_ledger::{Custody, Derived, Kind, Partition, Roster, Seats, Snapshot};
+use ledgerline_client::{
+    Backlog, Client, RollCall, Upgrade, age, alarms, archive_summary, has_left, has_stopped, is_current, notices,
+    roughly, tallies,
+};
+use ledgerline_ledger::{Custody, Derived, Kind, Partition, Roster, Seats, Snapshot, State};
+use ledgerline_messages::fragments::Tally;
 use ledgerline_messages::wire;
 use ledgerline_messages::wire::{Inventory, NoReply, Probe, Stocked};
 use ledgerline_net::{CallError, Peer};
@@ -23,6 +26,8 @@ use crate::{Failure, Home, Options, archive};
 const PATIENCE: Duration = Duration::from_secs(30);
 /// How long a member has to say what it has in stock.
 const GLANCE: Duration = Duration::from_millis(500);
+/// And what its last census has found.
+const TALLY: Duration = Duration::from_secs(1);
 /// How long a councillor has to answer while the next block is overdue.
 const ROLL_CALL: Duration = Duration::from_secs(3);
 
@@ -34,7 +39,7 @@ pub async fn status(options: &Options) -> anyhow::Result<()> {
         // The alarms matter most when the log has stood still for long.
         Err(late) if client.follower().heard().now_or_never().is_some() => {
             let last = client.replica().current();
-            let age = humantime::format_duration(Duration::from_secs(age(last.tip).as_secs()));
+            let age = roughly(age(last.tip));
             output.say(format!("Old news: this is the last that any node knows, from {age} ago."));
             (last.clone(), vec![None; last.state.partitions().len()], Some(late))
         }
@@ -46,8 +51,11 @@ pub async fn status(options: &Options) -> anyhow::Result<()> {
     let absent = || state.roster().nodes().filter(|node| state.roster().is_absent(&node.id));
     let small = Vec::from_iter(state.jobs().small_cities().cities.iter().map(|&at| &*schema.cities()[at as usize]));
     let turnout = state.turnout(home.network());
-    let tallies = archive::tallies(&client, state).await;
-    let record = |((it, stock), &tally)| partition_record(it, state.roster(), stock, archive::record(it, tally));
+    let is_stopped = has_stopped(&current);
+    let roll =
+        async { if output.json && !is_stopped { RollCall::default() } else { roll_call(&client, &current).await } };
+    let (tallies, roll) = tokio::join!(tallies(client.follower(), state, TALLY), roll);
+    let record = |((it, stock), &tally)| partition_record(it, state.roster(), holders(it, state, &roll), stock, tally);
     let filling = state.filling(home.network(), current.tip.moment);
     output.record(&json!({
         "network": home.network().id().to_string(),
@@ -90,10 +98,8 @@ pub async fn status(options: &Options) -> anyhow::Result<()> {
     if !missed.is_empty() {
         output.say(format!("Absent: {}", missed.join(" ")));
     }
-    let down = if output.json { Vec::new() } else { stopped_nodes(&client, &current).await };
-    let is_there = |id: &PublicKey| !state.roster().is_absent(id) && !down.contains(id);
-    alarms(home.network(), &current, is_there).iter().for_each(|alarm| output.say(alarm));
-    archive::say(state, &tallies, output);
+    let news = [alarms(home.network(), &current, &roll, &tallies), notices(home.network(), state)].concat();
+    news.into_iter().chain(archive_summary(state, &tallies)).for_each(|line| output.say(line));
     let added = Vec::from_iter(state.cities().added(state.position()));
     let added = if added.is_empty() { String::new() } else { format!(" (added: {})", added.join(" ")) };
     if !small.is_empty() {
@@ -103,7 +109,8 @@ pub async fn status(options: &Options) -> anyhow::Result<()> {
         }
     }
     output.say(format!("{} cities{added}, and room for {} more\n", schema.cities().len(), schema.spare()));
-    let rows: Vec<_> = stocked().map(|(it, stock)| partition_row(it, state.roster(), stock)).collect();
+    let rows: Vec<_> =
+        stocked().map(|(it, stock)| partition_row(it, holders(it, state, &roll), is_stopped, stock)).collect();
     output.table(
         &["partition", "members", "holders", "batches", "uploads", "padded rows", "handoffs", "masks in stock"],
         &rows,
@@ -111,18 +118,18 @@ pub async fn status(options: &Options) -> anyhow::Result<()> {
     late.map_or(Ok(()), Err)
 }
 
-/// The councillors that cannot be dialled. While a block is overdue, any node that is silent: a log that has stopped cannot say who is absent.
-async fn stopped_nodes(client: &Client, current: &Snapshot) -> Vec<PublicKey> {
+/// Finds the councillors that cannot be dialled. While a block is overdue it calls all: a log that has stopped cannot say who is absent.
+async fn roll_call(client: &Client, current: &Snapshot) -> RollCall {
     let is_overdue = !is_current(current);
     let patience = if is_overdue { ROLL_CALL } else { GLANCE };
     let probe = async |peer: Peer| match wire::call(client.follower().endpoint(), peer, Probe, patience).await {
-        Err(NoReply::Link(CallError::Unreachable(_))) => Some(peer.key),
-        Err(NoReply::Late) if is_overdue => Some(peer.key),
-        _ => None,
+        Err(NoReply::Link(CallError::Unreachable(_))) => Some((peer.key, false)),
+        reply => is_overdue.then_some((peer.key, reply.is_ok())),
     };
     let everybody = || current.state.roster().nodes().filter_map(|node| client.follower().peer(&node.id)).collect();
     let peers = if is_overdue { everybody() } else { client.follower().council() };
-    join_all(peers.into_iter().map(probe)).await.into_iter().flatten().collect()
+    let answered = join_all(peers.into_iter().map(probe)).await.into_iter().flatten().collect();
+    RollCall::complete(client.follower(), current, answered, patience).await
 }
 
 pub async fn verdicts(options: &Options) -> anyhow::Result<()> {
@@ -180,8 +187,9 @@ async fn look_with_stocks(
 
 /// A partition's stock is in no log, so this is the word of whichever of a few holders answers first.
 pub(crate) async fn stock(client: &Client, partition: &Partition, roster: &Roster) -> Option<Stocked> {
-    let (follower, holders) = (client.follower(), holders(partition, roster));
-    let peers = holders.iter().filter_map(|seat| follower.peer(&partition.committee.members[seat].id)).take(3);
+    let (follower, holders) = (client.follower(), partition.holders());
+    let holders = holders.iter().map(|seat| &partition.committee.members[seat].id);
+    let peers = holders.filter(|id| !roster.is_absent(id)).filter_map(|id| follower.peer(id)).take(3);
     let ask = |peer| wire::call(follower.endpoint(), peer, Inventory(partition.id), GLANCE);
     FuturesUnordered::from_iter(peers.map(ask)).filter_map(|reply| ready(reply.ok())).next().await
 }
@@ -207,16 +215,22 @@ pub fn advise_a_hint(hints: &Path) -> String {
 }
 
 /// An absent member's disk may be gone, whatever it last said.
-fn holders(partition: &Partition, roster: &Roster) -> Seats {
-    partition.holders().iter().filter(|&seat| !roster.is_absent(&partition.committee.members[seat].id)).collect()
+fn holders(partition: &Partition, state: &State, roll: &RollCall) -> Seats {
+    partition.holders().iter().filter(|&seat| roll.may_hold(state, &partition.committee.members[seat].id)).collect()
 }
 
-fn partition_record(partition: &Partition, roster: &Roster, stock: Option<Stocked>, archive: Value) -> Value {
+fn partition_record(
+    partition: &Partition,
+    roster: &Roster,
+    holders: Seats,
+    stock: Option<Stocked>,
+    tally: Option<Tally>,
+) -> Value {
     let members: Vec<_> = partition.committee.members.iter().map(|member| member.id.to_string()).collect();
     json!({
         "id": partition.id.0,
         "members": members,
-        "holders": holders(partition, roster).iter().map(|seat| &members[seat]).collect::<Vec<_>>(),
+        "holders": holders.iter().map(|seat| &members[seat]).collect::<Vec<_>>(),
         "handoffs": partition.handoffs,
         "tenure": partition.tenure,
         "incoming": partition.incoming().map(custody_record),
@@ -227,7 +241,8 @@ fn partition_record(partition: &Partition, roster: &Roster, stock: Option<Stocke
         "padded_rows": partition.extent.rows,
         "packed_rows": partition.packed_rows(),
         "archived_rows": partition.archived_rows(),
-        "archive": archive,
+        "archive": archive::record(partition, tally),
+        "archive_age_ms": tally.map(|it| it.age_ms),
         "derived": derived_record(partition, roster),
         "figures": figures_record(partition, roster),
         "summarised": partition.summary(roster).map_or(0, |summary| summary.batches.count()),
@@ -262,10 +277,10 @@ fn custody_record(custody: &Custody) -> Value {
     json!({"tenure": custody.tenure, "members": members, "batches_to_come": custody.unshared().iter().count()})
 }
 
-fn partition_row(partition: &Partition, roster: &Roster, stock: Option<Stocked>) -> Vec<String> {
-    let (members, holders, extent) = (partition.committee.n(), holders(partition, roster).count(), partition.extent);
-    let seats = [u64::from(partition.id.0), members as u64, holders as u64];
-    let data = [extent.batches, extent.uploads, extent.rows, partition.handoffs];
+fn partition_row(partition: &Partition, holders: Seats, is_stopped: bool, stock: Option<Stocked>) -> Vec<String> {
+    let (seats, extent) = ([u64::from(partition.id.0), partition.committee.n() as u64], partition.extent);
+    let holders = format!("{}{}", if is_stopped { "at most " } else { "" }, holders.count());
+    let data = [extent.batches, extent.uploads, extent.rows, partition.handoffs].map(|it| it.to_string());
     let stock = stock.map_or("?".into(), |it| it.masks.to_string());
-    seats.iter().chain(&data).map(u64::to_string).chain([stock]).collect()
+    seats.iter().map(u64::to_string).chain([holders]).chain(data).chain([stock]).collect()
 }

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use ledgerline_archive::Losses;
+use ledgerline_archive::{Losses, Name};
 use ledgerline_client::{Catalogues, Client, files};
 use ledgerline_committee::{Class, PublicKey};
 use ledgerline_ledger::{PartitionId, Ranges, Resolved, Target};
@@ -31,15 +31,7 @@ pub async fn target(client: &Client, id: PartitionId, petition: &Path) -> Result
         ))
     })?;
     let names = Vec::from_iter(catalogue.iter().map(|object| object.name));
-    let archive = client.follower().archive(Class::Job);
-    let state = &client.replica().current().state;
-    let passed = |node: &PublicKey| {
-        (!state.roster().is_revoked(node)).then(|| state.passed_slots(node).map_or(0, |passed| passed.slots.into()))
-    };
-    let Losses { lost: unreadable, awaited } = archive.losses(&names, passed).await;
-    if !unreadable.is_empty() && *client.catch_up().await.state.slots() != archive.slots {
-        return Err(Failure::Refused("slots passed to other nodes while the fragments were counted; try again".into()));
-    }
+    let Losses { lost: unreadable, awaited } = losses(client, &names).await;
     let mut found = Ranges::default();
     catalogue.iter().filter(|it| unreadable.contains(&it.name)).for_each(|it| found.insert(it.scope.batches.clone()));
     let found = found.without(&found.without(&partition.only_archived(current.state.roster())));
@@ -55,4 +47,19 @@ pub async fn target(client: &Client, id: PartitionId, petition: &Path) -> Result
         }));
     }
     Ok(Target::Unreadable { partition: id, begun_ms, batches })
+}
+
+/// Fragments follow their slots, so a count during which those have moved is made again.
+async fn losses(client: &Client, names: &[Name]) -> Losses {
+    loop {
+        let (archive, current) = (client.follower().archive(Class::Job), client.replica().current());
+        let passed = |node: &PublicKey| {
+            let slots = current.state.passed_slots(node).map_or(0, |passed| passed.slots.into());
+            (!current.state.roster().is_revoked(node)).then_some(slots)
+        };
+        let losses = archive.losses(names, passed).await;
+        if losses.lost.is_empty() || *client.catch_up().await.state.slots() == archive.slots {
+            return losses;
+        }
+    }
 }

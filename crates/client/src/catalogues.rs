@@ -41,6 +41,13 @@ impl Catalogues {
         self.look(follower, partition, table, |known| known.objects.clone()).await
     }
 
+    /// The names of a partition's objects that the groups have not given up, unless no member gives them.
+    pub async fn kept(&self, follower: &Follower, partition: &Partition, table: &Table) -> Option<Vec<Name>> {
+        let objects = self.of(follower, partition, table).await?;
+        let kept = objects.iter().filter(|it| !partition.has_given_up(&it.scope.batches.clone().into()));
+        Some(kept.map(|it| it.name).collect())
+    }
+
     /// Whether some table or draft has an object, unless that cannot be found out.
     pub async fn has(&self, follower: &Follower, state: &State, name: &Name) -> Option<bool> {
         if state.partitions().flat_map(|it| it.archive().tables()).any(|table| table.last.name == *name) {

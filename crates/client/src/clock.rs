@@ -46,6 +46,11 @@ pub fn age(tip: Tip) -> Duration {
     Duration::from_millis(now_ms().saturating_sub(tip.moment.unix_ms()).saturating_sub(lock(&LEAD).ms))
 }
 
+/// An age as people read it, in whole seconds.
+pub fn roughly(age: Duration) -> impl std::fmt::Display {
+    humantime::format_duration(Duration::from_secs(age.as_secs()))
+}
+
 /// Whether a block's date is still to come.
 pub(crate) fn is_ahead(tip: Tip) -> bool {
     tip.moment.unix_ms() > now_ms()

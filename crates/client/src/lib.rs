@@ -14,13 +14,14 @@ mod follower;
 pub mod home;
 pub mod reach;
 mod replica;
+mod roll_call;
 pub mod saving;
 pub mod securing;
 mod survey;
 mod tallies;
 mod upgrade;
 
-pub use alarms::{alarms, has_left};
+pub use alarms::{alarms, has_left, may_have_fragments, notices, standstill};
 pub use analyst::{
     ArchiveRead, Backlog, BadExhibit, Brief, Caveats, Earlier, Exhibit, Futile, Headway, Holdup, Interim,
     LastPublished, Listed, Listing, Outlook, Precedents, Prospect, Refused, Run, Sampled, Scope, SeriesSoFar, Shown,
@@ -31,11 +32,12 @@ pub use analyst::{
 pub use backoff::Backoff;
 pub use catalogues::Catalogues;
 pub use client::{Client, recall};
-pub use clock::{RECENT, age, is_current, is_fresh, is_recent, now_ms, was_fresh};
+pub use clock::{RECENT, age, is_current, is_fresh, is_recent, now_ms, roughly, was_fresh};
 pub use follower::{Follower, Gatherer, Owners};
 pub use replica::{Applied, BadUpdate, Replica, Step, Verified};
+pub use roll_call::RollCall;
 pub use survey::{Survey, gather_pledges, has_stopped, survey};
-pub use tallies::{archive_alarm, tally};
+pub use tallies::{archive_summary, tallies};
 pub use upgrade::{Upgrade, when_to_switch};
 
 /// Locks state that is consistent between any two statements, so that a panic elsewhere does not spread.

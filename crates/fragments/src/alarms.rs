@@ -7,13 +7,13 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use ledgerline_archive::{Slot, Store};
-use ledgerline_client::Replica;
+use ledgerline_client::{Replica, has_stopped};
 use ledgerline_committee::PublicKey;
 use ledgerline_ledger::{Partition, PartitionId, Snapshot, State};
 use ledgerline_messages::fragments::Lacking;
 use ledgerline_messages::wire;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::Fragments;
 
@@ -23,6 +23,8 @@ const MANY: usize = 64;
 /// Censuses then take under a fiftieth of a link.
 const REST_AN_OWNER: Duration = Duration::from_millis(100);
 const REST_AN_OBJECT: Duration = Duration::from_millis(50);
+/// A log that has stopped brings no news, so a member then counts as often as it may, but only so often.
+const STANDSTILL: Duration = Duration::from_secs(5);
 /// An owner tells so many members at once, and waits so long for each.
 const TOLD_AT_ONCE: usize = 32;
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -35,19 +37,27 @@ pub(crate) struct Alarms(watch::Sender<BTreeSet<PublicKey>>);
 pub(crate) struct Alarm<'a> {
     member: PublicKey,
     before: &'a State,
+    /// Whether that state was old: the log had stopped, or this node was behind.
+    was_old: bool,
     began: Instant,
     lacking: watch::Receiver<BTreeSet<PublicKey>>,
 }
 
 impl Alarms {
-    pub fn set<'a>(&self, member: PublicKey, before: &'a State) -> Alarm<'a> {
+    pub fn set<'a>(&self, member: PublicKey, current: &'a Snapshot) -> Alarm<'a> {
         self.0.send_replace(BTreeSet::new());
-        Alarm { member, before, began: Instant::now(), lacking: self.0.subscribe() }
+        Alarm {
+            member,
+            before: &current.state,
+            was_old: has_stopped(current),
+            began: Instant::now(),
+            lacking: self.0.subscribe(),
+        }
     }
 }
 
 impl Alarm<'_> {
-    /// Waits until the log has news of many slots or gives the member other objects, or the owners of many have lost fragments.
+    /// Waits until the log has news of many slots or gives the member other objects, or has stopped, or the owners of many have lost fragments.
     pub async fn ring(mut self, replica: &Replica) {
         let (member, before) = (self.member, self.before);
         let mut seen = (before.draw(), before.slots().clone());
@@ -67,10 +77,17 @@ impl Alarm<'_> {
             sleep_until(self.began + rest).await;
             _ = self.lacking.wait_for(are_many).await;
         };
+        let stands_still = async {
+            sleep_until(self.began + rest.max(STANDSTILL)).await;
+            while !self.was_old && !has_stopped(&replica.current()) {
+                sleep(STANDSTILL / 5).await;
+            }
+        };
         tokio::select! {
             biased;
             () = replica.until(has_news) => {}
             () = have_lost => {}
+            () = stands_still => {}
         }
     }
 }
@@ -105,9 +122,9 @@ impl Fragments {
         let (own, store) = (Vec::from_iter(current.state.slots().of(&node.id()).iter()), self.shelves.open().await);
         let lacks = async |partition: &Partition| {
             let Some(table) = partition.archive().table().filter(|_| !own.is_empty()) else { return false };
-            let objects = self.catalogues.of(node.follower(), partition, table).await;
+            let objects = self.catalogues.kept(node.follower(), partition, table).await;
             let Some((objects, store)) = objects.zip(store.as_ref()) else { return true };
-            objects.iter().any(|object| own.iter().any(|&slot| !store.holds(object.name.short(), slot)))
+            objects.iter().any(|name| own.iter().any(|&slot| !store.holds(name.short(), slot)))
         };
         let mut members = BTreeSet::new();
         for partition in current.state.partitions() {

@@ -25,6 +25,7 @@ use ledgerline_messages::fragments::Tally;
 use ledgerline_node_core::{Node, NodeError};
 use ledgerline_seat::Seating;
 use tokio::sync::Notify;
+use tokio::time::Instant;
 
 use crate::alarms::Alarms;
 use crate::callers::Callers;
@@ -45,8 +46,8 @@ pub struct Fragments {
     recalls: Recalls,
     /// Told of a fragment that has been written after its slot passed on.
     strayed: Arc<Notify>,
-    /// This node's latest, of each partition on whose committee it sits.
-    tallies: Mutex<BTreeMap<PartitionId, Tally>>,
+    /// This node's latest, of each partition on whose committee it sits, and when that census began.
+    tallies: Mutex<BTreeMap<PartitionId, (Tally, Instant)>>,
 }
 
 impl Fragments {
@@ -100,7 +101,8 @@ impl Fragments {
 
     /// What its latest census of each of its partitions has found.
     pub fn tallies(&self) -> BTreeMap<PartitionId, Tally> {
-        lock(&self.tallies).clone()
+        let aged = |(tally, began): (Tally, Instant)| Tally { age_ms: began.elapsed().as_millis() as u64, ..tally };
+        lock(&self.tallies).iter().map(|(&partition, &latest)| (partition, aged(latest))).collect()
     }
 
     fn hour(&self) -> Duration {

@@ -21,6 +21,7 @@ use crate::allowance::Allowance;
 
 /// After an alarm all members count at once. They then begin their repairs one after another, within this long.
 const STAGGER: Duration = Duration::from_secs(30);
+const CATCHING_UP: Duration = Duration::from_secs(3);
 /// An object whose repair has brought nothing rests for twice as many censuses each time, up to 2 to this power.
 const MOST_DOUBLINGS: u32 = 4;
 
@@ -29,8 +30,10 @@ pub(crate) async fn run(fragments: &Fragments) {
     let (credit, mut credited) = (Allowance::default(), None);
     let mut stagger = STAGGER.min(period / 8);
     loop {
-        let (current, began) = (node.caught_up().await, Instant::now());
-        let alarms = fragments.alarms.set(node.id(), &current.state);
+        // Disks are lost while the log stands still too, and nothing here is signed.
+        let current = timeout(CATCHING_UP, node.caught_up()).await.unwrap_or_else(|_| node.replica().current());
+        let began = Instant::now();
+        let alarms = fragments.alarms.set(node.id(), &current);
         let seats = Vec::from_iter(current.state.seats_of(node.id()));
         lock(&fragments.tallies).retain(|id, _| seats.iter().any(|(partition, _)| partition.id == *id));
         let allowed = |time: Duration| allowance(node.follower().rate(), time.as_millis() as u64);
@@ -80,8 +83,8 @@ struct Counts {
 impl Round<'_> {
     async fn run(&self, partition: &Partition, seat: usize) -> Option<()> {
         let Fragments { node, catalogues, .. } = self.fragments;
-        let objects = catalogues.of(node.follower(), partition, partition.archive().table()?).await?;
-        let census = node.archive(Class::Repair).census(&Vec::from_iter(objects.iter().map(|it| it.name))).await;
+        let names = catalogues.kept(node.follower(), partition, partition.archive().table()?).await?;
+        let census = node.archive(Class::Repair).census(&names).await;
         let counts = Counts { partition: partition.id, held: Mutex::default(), strayed: census.strayed.clone() };
         self.note(&counts, &census);
         let n = partition.committee.n();
@@ -111,7 +114,7 @@ impl Round<'_> {
     fn note(&self, counts: &Counts, census: &Census) {
         let mut held = lock(&counts.held);
         held.extend(census.held.iter().map(|(&name, slots)| (name, slots.count())));
-        lock(&self.fragments.tallies).insert(counts.partition, tally(&held, &counts.strayed));
+        lock(&self.fragments.tallies).insert(counts.partition, (tally(&held, &counts.strayed), self.began));
     }
 
     fn rests(&self, repair: &Repair) -> bool {
@@ -163,5 +166,6 @@ fn tally(held: &BTreeMap<Name, usize>, strayed: &BTreeSet<Name>) -> Tally {
         fewest: held.values().copied().min().unwrap_or(SLOTS) as u16,
         scarce: held.values().filter(|&&count| count < ENOUGH_SLOTS).count() as u64,
         out_of_reach: held.iter().filter(|&(name, &count)| count < NEEDED && !strayed.contains(name)).count() as u64,
+        age_ms: 0,
     }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use ledgerline_archive::fake::MemoryStore;
 use ledgerline_archive::wire::Request;
 use ledgerline_archive::{Name, Slot};
-use ledgerline_client::{blocking, lock};
+use ledgerline_client::blocking;
 use ledgerline_committee::PublicKey;
 use ledgerline_ledger::Snapshot;
 use ledgerline_messages::directory::{DirectoryPart, FetchDirectory};
@@ -98,7 +98,7 @@ impl Fragments {
 
     /// What this node's latest census of a partition has found.
     pub fn tally(&self, AskTally(partition): AskTally) -> Option<Tally> {
-        lock(&self.tallies).get(&partition).copied()
+        self.tallies().remove(&partition)
     }
 
     fn is_node(&self, caller: &PublicKey) -> bool {

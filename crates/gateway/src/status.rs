@@ -9,7 +9,9 @@ use axum::body::Bytes;
 use axum::extract::State;
 use borsh::BorshDeserialize;
 use futures::future::join_all;
-use ledgerline_client::{Upgrade, age, alarms, archive_alarm, has_left, lock, tally};
+use ledgerline_client::{
+    RollCall, Upgrade, age, alarms, archive_summary, has_left, lock, may_have_fragments, notices, tallies,
+};
 use ledgerline_committee::PublicKey;
 use ledgerline_ledger::{CertifiedBulletin, Partition, Trail};
 use ledgerline_messages::wire;
@@ -87,7 +89,8 @@ pub async fn health(gateway: State<Arc<Gateway>>) -> Json<Value> {
     let probe = async |node: PublicKey| {
         let health = gateway.call(&node, Probe, PATIENCE).await.ok();
         let word = json!(health.map(|health| json!({"behind_ms": age(health.tip).as_millis() as u64})));
-        (health.is_some() || !has_left(network, state, &node)).then(|| (node.to_string(), word))
+        (health.is_some() || !has_left(network, state, &node) || may_have_fragments(state, &node))
+            .then(|| (node.to_string(), word))
     };
     let nodes =
         Value::from_iter(join_all(state.roster().nodes().map(|node| probe(node.id))).await.into_iter().flatten());
@@ -99,18 +102,20 @@ pub async fn health(gateway: State<Arc<Gateway>>) -> Json<Value> {
     };
     let stock = Value::from_iter(join_all(current.state.partitions().map(count)).await.into_iter().flatten());
     let partitions = |node| json!(BTreeSet::from_iter(state.custodies_of(node).map(|(partition, ..)| partition.id.0)));
-    let silent = state.roster().nodes().filter(|node| !answers(&node.id));
-    let alarm = async |partition: &Partition| {
-        archive_alarm(partition.id, tally(gateway.host.follower(), partition, PATIENCE).await?)
-    };
-    let mut alarms = alarms(network, &current, answers);
-    alarms.extend(join_all(state.partitions().map(alarm)).await.into_iter().flatten());
+    let silent = || state.roster().nodes().map(|node| node.id).filter(|node| !answers(node));
+    let (follower, answered) = (gateway.host.follower(), state.roster().nodes().map(|it| (it.id, answers(&it.id))));
+    let roll = RollCall::complete(follower, &current, answered.collect(), PATIENCE);
+    let (roll, tallies) = tokio::join!(roll, tallies(follower, state, PATIENCE));
     let health = json!({
         "nodes": nodes,
         "stock": stock,
         "upgrade": Upgrade::of(state),
-        "alarms": alarms,
-        "shares": Value::from_iter(silent.map(|node| (node.id.to_string(), partitions(node.id)))),
+        "alarms": alarms(network, &current, &roll, &tallies),
+        "notices": notices(network, state),
+        "archive": archive_summary(state, &tallies),
+        "shares": Value::from_iter(silent().map(|node| (node.to_string(), partitions(node)))),
+        "fragments": Value::from_iter(silent().filter(|it| may_have_fragments(state, it)).map(|it| it.to_string())),
+        "emptied": Value::from_iter(roll.emptied.iter().map(PublicKey::to_string)),
     });
     Json(known.insert((Instant::now(), health)).1.clone())
 }

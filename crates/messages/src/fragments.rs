@@ -20,10 +20,12 @@ pub struct Lacking;
 pub struct Tally {
     /// How many were counted.
     pub objects: u64,
-    /// The fewest fragments that any has.
+    /// The fewest fragments that any has with their owners.
     pub fewest: u16,
     /// How many have fewer than [enough](ledgerline_ledger::ENOUGH_SLOTS).
     pub scarce: u64,
-    /// How many of those have too few to be read.
+    /// How many of those have too few to be read, though all nodes were asked.
     pub out_of_reach: u64,
+    /// How long ago the census began.
+    pub age_ms: u64,
 }

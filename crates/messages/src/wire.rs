@@ -135,6 +135,7 @@ calls! {
     FetchDirectory => Option<Vec<u8>>,
     AskOwner => Vec<u8>,
     AskTally => Option<Tally>,
+    AskStore => Option<bool>,
     Lacking => (),
     RecallArchived => Option<(Signature, Recollection)>,
     Retire => Option<Signature>,
@@ -310,6 +311,10 @@ pub struct Health {
 /// Asks a member what it has in stock for a partition.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Inventory(pub PartitionId);
+
+/// Asks a member whether it has any of a partition's shares. It has no answer while its store is not open.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct AskStore(pub PartitionId);
 
 /// The randomness that a member says it has made ahead of time.
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]

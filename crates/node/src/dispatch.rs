@@ -17,7 +17,7 @@ use ledgerline_repair::{Amending, Keeping};
 use ledgerline_seat::Seating;
 use ledgerline_tasks::Tasks;
 
-use crate::{reach, witness};
+use crate::{reach, status, witness};
 
 /// The parts of a node that peers talk to.
 pub(crate) struct Parts {
@@ -103,6 +103,9 @@ impl Parts {
                 answer(call, |call| async move { self.node.follower().share_notices(from, call) }).await
             }
             Request::Inventory(call) => answer(call, |call| self.jobs.inventory(call)).await,
+            Request::AskStore(call) => {
+                answer(call, |wire::AskStore(partition)| status::has_shares(&self.node, &self.seating, partition)).await
+            }
             Request::Watch(call) => answer(call, |call| self.jobs.news(call)).await,
             Request::Judge(call) => answer(call, |call| self.tasks.court.judge(from, call)).await,
             Request::Exhibit(call) => answer(call, |call| self.tasks.court.exhibit(call)).await,

@@ -1,5 +1,6 @@
 // The network's page: what the council last endorsed, and which nodes answer now.
 
+import { useEffect, useState } from "preact/hooks";
 import { type Bulletin, isCurrent } from "../pool/bulletin.ts";
 import { json } from "../pool/gateways.ts";
 import type { Pool } from "../pool/pool.ts";
@@ -8,10 +9,12 @@ import { Figures, Table } from "../ui/parts.tsx";
 import { start } from "../ui/shell.tsx";
 import { moment, short, whole } from "../ui/words.ts";
 import { Doing, usePolled } from "../ui/work.tsx";
-import { Committees, type Health, Missing, Verdict } from "./committees.tsx";
+import { Archive, Committees, type Health, Missing, Verdict } from "./committees.tsx";
 import { Upgrade } from "./upgrade.tsx";
 
 const REFRESH_MS = 5000;
+/** A gateway takes some seconds to call every node. */
+const OVERDUE_MS = REFRESH_MS + 10_000;
 
 /** No honest gateway refuses this call, so a refusal is no reason to stop. */
 const askAgain = (error: unknown) => Promise.reject(error instanceof Refusal ? new Trouble("unreachable") : error);
@@ -20,24 +23,41 @@ start("status.html", ({ pool }: { pool: Pool }) => {
   const [seen, work] = usePolled(pool, REFRESH_MS, async () => ({
     bulletin: await pool.lastBulletin(0),
     health: await pool.gateways.call("health", undefined, json<Health>).catch(askAgain),
+    heardMs: Date.now(),
   }));
+  const isUnheard = useOverdue(seen) || Boolean(work.trouble);
   return (
     <>
       <h1>The network</h1>
       <Doing work={work}>{!seen && "Asking the volunteers…"}</Doing>
-      {seen && !work.trouble && (
+      {seen && (
         <>
-          <Verdict {...seen} isOld={!isCurrent(pool.charter, seen.bulletin)} />
+          <Verdict
+            {...seen}
+            isOld={!isCurrent(pool.charter, seen.bulletin)}
+            lastHeardMs={isUnheard ? seen.heardMs : undefined}
+          />
           <Totals {...seen} />
           <Missing {...seen} />
           {seen.health.upgrade && <Upgrade {...seen.health.upgrade} />}
           <Committees {...seen} />
+          <Archive {...seen} />
           <Named {...seen} />
         </>
       )}
     </>
   );
 });
+
+/** Whether the next news is long in coming. A gateway that hangs causes no trouble until its calls time out. */
+function useOverdue(news: unknown): boolean {
+  const [overdue, setOverdue] = useState<unknown>();
+  useEffect(() => {
+    const timer = setTimeout(() => setOverdue(news), OVERDUE_MS);
+    return () => clearTimeout(timer);
+  }, [news]);
+  return overdue === news;
+}
 
 function Totals({ bulletin, health }: { bulletin: Bulletin; health: Health }) {
   const total = (of: "uploads" | "handoffs") =>

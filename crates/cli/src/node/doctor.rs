@@ -5,9 +5,10 @@ use std::os::unix::fs::PermissionsExt;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
+use futures::FutureExt;
 use ledgerline_client::reach::{self, Reachability};
-use ledgerline_client::{Client, files, now_ms};
+use ledgerline_client::{Client, RollCall, age, files, has_stopped, now_ms, roughly, standstill};
 use ledgerline_committee::SigningKey;
 use ledgerline_ledger::{Network, Role, Snapshot};
 use ledgerline_messages::wire;
@@ -71,7 +72,11 @@ pub async fn examine(folder: &Folder, patience: Duration, output: Output) -> Res
     if let Some(network) = network {
         let key = folder.identity().map_or_else(|_| anonymous(), |seed| SigningKey::new(&seed));
         let client = Client::start(Arc::new(network), &key, None, files::read_hints(&folder.hints()));
-        if let Some(current) = chart.note("network", reach(folder, &client, patience).await) {
+        let current = chart.note("network", reach(folder, &client, patience).await);
+        if client.follower().heard().now_or_never().is_some() {
+            examine_standstill(&mut chart, folder, &client, patience).await;
+        }
+        if let Some(current) = current {
             chart.say("clock", clock(&current));
             if let Some(config) = config.filter(|_| folder.is_locked()) {
                 chart.say("reached", reached(folder, &client).await);
@@ -92,6 +97,16 @@ pub fn examine_data(folder: &Folder, output: Output) -> Result<(), Failure> {
         chart.say("disk", Err(problem));
     }
     chart.conclude()
+}
+
+/// While the log stands still, what it says of this node is old. This prints only problems.
+async fn examine_standstill(chart: &mut Chart, folder: &Folder, client: &Client, patience: Duration) {
+    let current = client.replica().current();
+    let (Some(standstill), Ok(id)) = (standstill(&current), folder.id()) else { return };
+    chart.say("log", Err(anyhow!("unless this clock is wrong, {standstill}")));
+    if !RollCall::complete(client.follower(), &current, [(id, true)].into(), patience).await.emptied.is_empty() {
+        chart.say("shares", Err(anyhow!("it has none of those that the log takes it to hold; tell your member group")));
+    }
 }
 
 fn key(folder: &Folder) -> anyhow::Result<String> {
@@ -203,7 +218,7 @@ fn clock(current: &Snapshot) -> anyhow::Result<String> {
     Ok("agrees with the log's".into())
 }
 
-fn standing(folder: &Folder, network: &Network, Snapshot { state, .. }: &Snapshot) -> anyhow::Result<String> {
+fn standing(folder: &Folder, network: &Network, current @ Snapshot { state, .. }: &Snapshot) -> anyhow::Result<String> {
     let (id, group, roster) = (folder.id()?, folder.vouch()?.signer, state.roster());
     if !roster.groups().members(network).contains(&group) || roster.groups().has_revoked(group, id) {
         bail!("no member group vouches for it; ask yours");
@@ -221,5 +236,6 @@ fn standing(folder: &Folder, network: &Network, Snapshot { state, .. }: &Snapsho
         "it wants to leave, and no other node can take its seat; ask for a new node"
     );
     let wish = if roster.is_leaving(&id) { ", leaving" } else { "" };
-    Ok(format!("present{wish}; seats on committees: {}", state.custodies_of(id).count()))
+    let when = if has_stopped(current) { format!(" {} ago", roughly(age(current.tip))) } else { String::new() };
+    Ok(format!("present{when}{wish}; seats on committees: {}", state.custodies_of(id).count()))
 }

@@ -1,12 +1,12 @@
 //! The status as a page. It runs no script, and shows only numbers and this program's own words.
 
-use super::{Figure, Post, Status};
+use super::{Condition, Figure, Post, Shares, Status};
 
 const STYLE: &str = include_str!("page.css");
 
 impl Status {
     pub(super) fn page(&self) -> String {
-        let Self { id, network, condition: (condition, is_good), figures, seats } = self;
+        let Self { id, network, condition: Condition { words: condition, is_good }, figures, seats } = self;
         let figures: String = figures.iter().map(Figure::tile).collect();
         let seats = match seats.iter().map(Post::row).collect::<String>() {
             rows if rows.is_empty() => "<p>None at present.</p>".into(),
@@ -30,10 +30,11 @@ impl Status {
 impl Figure {
     fn tile(&self) -> String {
         let value = match self.value {
-            bytes if self.name.contains("_bytes") && bytes >= 1e9 => format!("{:.1} GB", bytes / 1e9),
-            bytes if self.name.contains("_bytes") => format!("{:.1} MB", bytes / 1e6),
-            seconds if self.name.ends_with("_seconds") => format!("{seconds} s"),
-            count => count.to_string(),
+            None => "unknown".into(),
+            Some(bytes) if self.name.contains("_bytes") && bytes >= 1e9 => format!("{:.1} GB", bytes / 1e9),
+            Some(bytes) if self.name.contains("_bytes") => format!("{:.1} MB", bytes / 1e6),
+            Some(seconds) if self.name.ends_with("_seconds") => format!("{seconds} s"),
+            Some(count) => count.to_string(),
         };
         format!("<div><dt>{}<dd>{value}</div>", self.meaning)
     }
@@ -41,10 +42,12 @@ impl Figure {
 
 impl Post {
     fn row(&self) -> String {
-        let shares = match self.stage {
-            "outgoing" => "handing over",
-            _ if self.holds_all => "has them all",
-            _ => "catching up",
+        let shares = match self.shares {
+            _ if self.stage == "outgoing" => "handing over",
+            Shares::All => "has them all",
+            Shares::Some => "catching up",
+            Shares::Unknown => "unknown",
+            Shares::Lost => "has lost them",
         };
         format!("<tr><td>{}<td>{}<td>{}<td>{shares}</tr>", self.partition, self.stage, self.rows)
     }
