@@ -111,6 +111,16 @@ fn a_vanished_members_fragments_are_made_again_as_soon_as_its_shares_are() {
 }
 
 #[test]
+fn the_fragments_of_an_owner_that_dies_without_a_seat_are_made_again_without_waiting_for_the_hour() {
+    let network = archived_under(&format!("{USUAL_HOURS} --nodes 7 --council 4"));
+    let members = network.members(0);
+    let dead = (4..7).find(|index| !members.contains(index)).or((0..4).find(|it| !members.contains(it))).unwrap();
+    network.kill(&[dead]);
+    let others = || (0..7).filter(|&index| index != dead).flat_map(|index| fragments(&network, index)).count();
+    eventually("the others have every fragment", || others() == 1024);
+}
+
+#[test]
 fn owners_that_have_no_seat_and_come_back_without_their_fragments_are_sent_them_at_once() {
     let network = archived_under(&format!("{USUAL_HOURS} --nodes 7"));
     let members = network.members(0);
