@@ -362,6 +362,15 @@ impl Uploads {
             return Err(Failure::Refused(format!(
                 "the log does not show those batches of partition {id} to be lost{advice}"
             )));
+        } else {
+            let failing = client.failing_holders(partition, &batches, outage.needed as usize, |_| true);
+            let failing = Vec::from_iter(failing.await.iter().map(PublicKey::to_string)).join(", ");
+            if !failing.is_empty() {
+                return Err(Failure::Refused(format!(
+                    "these nodes may have those batches, on disks that give errors just now. Have them mended, or if they are lost \
+                     for good, replaced or revoked: {failing}"
+                )));
+            }
         }
         Ok(Target::Lost { partition: id, outage, batches })
     }

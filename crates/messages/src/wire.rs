@@ -136,6 +136,7 @@ calls! {
     AskOwner => Vec<u8>,
     AskTally => Option<Tally>,
     AskStore => Option<bool>,
+    AskFailing => bool,
     Lacking => (),
     RecallArchived => Option<(Signature, Recollection)>,
     Retire => Option<Signature>,
@@ -315,6 +316,10 @@ pub struct Inventory(pub PartitionId);
 /// Asks a member whether it has any of a partition's shares. It has no answer while its store is not open.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub struct AskStore(pub PartitionId);
+
+/// Asks a member whether some of a partition's batches that it is said to lack are only unavailable, since its disk gives errors.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct AskFailing(pub PartitionId);
 
 /// The randomness that a member says it has made ahead of time.
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]

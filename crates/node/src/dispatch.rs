@@ -106,6 +106,7 @@ impl Parts {
             Request::AskStore(call) => {
                 answer(call, |wire::AskStore(partition)| status::has_shares(&self.node, &self.seating, partition)).await
             }
+            Request::AskFailing(call) => answer(call, |wire::AskFailing(it)| self.seating.is_failing(it)).await,
             Request::Watch(call) => answer(call, |call| self.jobs.news(call)).await,
             Request::Judge(call) => answer(call, |call| self.tasks.court.judge(from, call)).await,
             Request::Exhibit(call) => answer(call, |call| self.tasks.court.exhibit(call)).await,

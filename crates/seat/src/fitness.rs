@@ -5,13 +5,16 @@
 //! that leaves. And it never lets the log count shares that it cannot get at.
 
 use std::convert::Infallible;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_ledger::{Entry, Holding, Ranges, Resignation, Signed, Snapshot};
+use ledgerline_ledger::{Entry, Holding, PartitionId, Ranges, Resignation, Signed, Snapshot};
+use ledgerline_store::Store;
 use tokio::time::sleep;
 
-use super::{Duty, Seat, Tenure};
+use super::{Duty, Seat, Seating, Tenure};
+use crate::blocking;
 use ledgerline_node_core::Node;
 
 /// The least time between two claims.
@@ -40,6 +43,27 @@ fn nothing_held(node: &Node, current: &Snapshot, tenure: Tenure) -> Option<Holdi
     let is_news = !missing.without(&custody.lacked(custody.committee.seat_of(&node.id())?)?).is_empty();
     let as_of = current.state.position();
     is_news.then_some(Holding { partition: partition.id, tenure: tenure.number, as_of, batches, missing })
+}
+
+impl Seating {
+    /// Whether the log takes this node to lack some of a partition's batches that its disk only fails to give just now.
+    pub async fn is_failing(&self, id: PartitionId) -> bool {
+        if self.node.ailments.lasting().into_iter().filter_map(Duty::shuts).any(|tenure| tenure.partition == id) {
+            return true;
+        }
+        let current = self.node.replica().current();
+        let lacked = |seat: &Arc<Seat>| {
+            let partition = current.state.partition(id).ok().filter(|_| seat.tenure.partition == id)?;
+            let lacked = partition.custody(seat.tenure.number)?.lacked(seat.place)?;
+            Some((seat.store.clone(), seat.retired().stored_for(&lacked)))
+        };
+        let all = Vec::from_iter(self.seats.borrow().values().flatten().filter_map(lacked));
+        blocking(move || {
+            let fails = |store: &Store, range: &Range<u64>| store.has_unavailable(range.clone()).unwrap_or(true);
+            all.iter().any(|(store, lacked)| lacked.as_slice().iter().any(|range| fails(store, range)))
+        })
+        .await
+    }
 }
 
 impl Seat {

@@ -242,6 +242,13 @@ impl Store {
         scrub(&Vec::from_iter(self.current(&sequences)?.batches.into_values()))
     }
 
+    /// Whether some of those batches may be here and sound, though the disk gives an error for them just now.
+    pub fn has_unavailable(&self, sequences: impl RangeBounds<u64>) -> Result<bool, Error> {
+        let survey = self.current(&sequences)?;
+        let is_unavailable = |batch| matches!(snapshot::check(std::slice::from_ref(batch)), Err(Error::Unavailable(_)));
+        Ok(survey.has_unavailable || survey.batches.values().any(is_unavailable))
+    }
+
     /// The `wanted` sharings among `sequences` that are durable and pass a scrub. Another copy may be deleted on the strength of it.
     pub fn read_back(
         &self,

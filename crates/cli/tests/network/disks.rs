@@ -10,6 +10,7 @@ use ledgerline_ledger::{CertifiedSnapshot, Snapshot};
 use serde_json::Value;
 
 use crate::books::{Books, await_full_strength, holders};
+use crate::exclusions::exclude;
 use crate::handoffs::{apart_from_the_council, await_no_handoff, leave, names_in};
 use crate::harness::{Cooperative, eventually};
 
@@ -132,19 +133,46 @@ fn a_member_that_cannot_open_its_seat_is_no_holder_and_is_replaced_once_there_is
     books.check(&network);
 }
 
+/// Makes all of a member's segments unavailable, and returns what mends that.
+fn stop_and_fail_reads(network: &Cooperative, index: usize) -> impl FnOnce() + use<> {
+    let (shares, aside) = (seat_folder(network, index).join("shares"), network.dir().join(format!("aside-{index}")));
+    network.kill(&[index]);
+    fs::create_dir(&aside).unwrap();
+    let segments = names_in(&shares).into_iter().filter(|name| !name.starts_with("key"));
+    let moves = Vec::from_iter(segments.map(|name| (shares.join(&name), aside.join(name))));
+    for (segment, aside) in &moves {
+        // A link to itself cannot be opened, and not for a reason that counts as rot.
+        fs::rename(segment, aside).and_then(|()| std::os::unix::fs::symlink(segment, segment)).unwrap();
+    }
+    move || moves.into_iter().for_each(|(segment, aside)| fs::rename(aside, segment).unwrap())
+}
+
 #[test]
 fn a_member_that_cannot_read_its_shares_is_no_holder_until_it_can() {
     let (network, books) = apart_from_the_council(4..8, 300);
-    let (shares, aside) = (seat_folder(&network, 4).join("shares"), network.dir().join("aside"));
-    let segment = shares.join(names_in(&shares).into_iter().find(|name| !name.starts_with("key")).unwrap());
-    network.kill(&[4]);
-    // A link to itself cannot be opened, and not for a reason that counts as rot.
-    fs::rename(&segment, &aside).and_then(|()| std::os::unix::fs::symlink(&segment, &segment)).unwrap();
+    let mend = stop_and_fail_reads(&network, 4);
     network.restart();
     eventually("it says so", || holders(&network, &partition(&network)) == [5, 6, 7]);
 
     network.kill(&[4]);
-    fs::rename(aside, segment).unwrap();
+    mend();
+    network.restart();
+    await_no_handoff(&network);
+    books.check(&network);
+}
+
+#[test]
+fn shares_that_no_member_can_read_just_now_are_not_called_lost_and_cannot_be_given_up() {
+    let (network, books) = apart_from_the_council(4..8, 300);
+    let mends = [4, 5, 6, 7].map(|index| stop_and_fail_reads(&network, index));
+    network.restart();
+    eventually("they say so", || holders(&network, &partition(&network)).is_empty());
+    let question = "SELECT count(*) FROM trips WHERE distance_m > 0";
+    network.run(&["query", question, "--timeout", "180s"]).fails(3, "on disks that give errors just now");
+    exclude(&network, ["--lost", "0"]).fails(3, "on disks that give errors just now");
+
+    network.kill(&[4, 5, 6, 7]);
+    mends.into_iter().for_each(|mend| mend());
     network.restart();
     await_no_handoff(&network);
     books.check(&network);

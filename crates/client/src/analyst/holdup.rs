@@ -10,9 +10,9 @@ use futures::stream::FuturesUnordered;
 use ledgerline_committee::{Committee, PublicKey};
 use ledgerline_ledger::{JobId, Partition, PartitionId, Ranges, Rules, Seats, Snapshot, Stage, State};
 use ledgerline_messages::wire;
-use ledgerline_messages::wire::{Health, NoReply, Probe};
+use ledgerline_messages::wire::{AskFailing, Health, NoReply, Probe};
 use ledgerline_net::CallError;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::Backlog;
 use crate::{Client, age, held_because, is_current, is_fresh, when_to_switch};
@@ -119,6 +119,8 @@ pub enum Outlook {
     Decreed,
     #[error("but it counts no holder of trips that wait to be salvaged after their records were lost; ask again later")]
     Salvaging,
+    #[error("but others have them on disks that give errors just now; ask again when those have been mended")]
+    Unavailable,
     #[error("that may be enough, though no rescue has brought anything for minutes; ask again later")]
     Rescuable,
     #[error("ask again when more are back, or when the member groups have excluded them as lost")]
@@ -275,8 +277,11 @@ impl Client {
             let short = |it: &Partition| Some((it.id, shortage(it, needed(&it.committee), serving)?.1));
             current.state.partitions().find_map(short)
         };
+        // A disk that fails has as long as a node that is away, whose absence the log shows only after its grace.
+        let (grace, mut began) = (Duration::from_millis(self.network().parameters().grace_ms), None);
         loop {
             let short = self.replica().until(find).await;
+            let since = *began.get_or_insert_with(Instant::now);
             let eased = self.replica().until(|current| (find(current).as_ref() != Some(&short)).then_some(()));
             let has_lasted = tokio::select! {
                 biased;
@@ -287,9 +292,12 @@ impl Client {
             if has_lasted
                 && let Ok(partition) = current.state.partition(short.0)
                 && let Some((stranded, true)) = self.count_holders(partition.id, needed(&partition.committee)).await
+                && (since.elapsed() >= grace.saturating_add(OUTAGE)
+                    || !matches!(stranded, Holdup::Stranded { outlook: Outlook::Unavailable, .. }))
             {
                 return stranded;
             }
+            began = began.filter(|_| has_lasted);
         }
     }
 
@@ -310,6 +318,8 @@ impl Client {
                 None => break short,
             }
         };
+        let is_unavailable =
+            !self.failing_holders(partition, &batches, needed, |id| answering.contains(id)).await.is_empty();
         let (after, needed) = (self.replica().current(), partition.committee.t() + 1);
         let outlook = if !was_fresh {
             Outlook::Unheard
@@ -317,6 +327,8 @@ impl Client {
             Outlook::Decreed
         } else if before.state.salvaging(id).meets(&batches) {
             Outlook::Salvaging
+        } else if is_unavailable {
+            Outlook::Unavailable
         } else if holding >= needed {
             Outlook::Rescuable
         } else {
@@ -325,6 +337,29 @@ impl Client {
         // A decree that was heard of meanwhile has ended the log that was counted by.
         let is_sure = after.state.era() == before.state.era() && (!answering.is_empty() || is_fresh(after.tip));
         Some((Holdup::Stranded { partition: id, holding, needed, outlook }, is_sure))
+    }
+
+    /// The members whose disks only fail to give their shares just now, if some `batches` would have `needed` holders with them.
+    /// The log cannot tell those from members that have lost theirs. Once its group has revoked one, its word does not count.
+    pub async fn failing_holders(
+        &self,
+        partition: &Partition,
+        batches: &Ranges,
+        needed: usize,
+        is_there: impl Fn(&PublicKey) -> bool,
+    ) -> BTreeSet<PublicKey> {
+        let is_failing = async |id: PublicKey| {
+            let peer =
+                self.follower().peer(&id).filter(|_| !self.replica().current().state.roster().is_revoked(&id))?;
+            wire::call(self.follower().endpoint(), peer, AskFailing(partition.id), SILENCE).await.ok()?.then_some(id)
+        };
+        let ids = BTreeSet::from_iter(partition.custodies().flat_map(|it| &it.committee.members).map(|it| it.id));
+        let asked = Vec::from_iter(ids.into_iter().filter(&is_there).map(is_failing));
+        let failing = BTreeSet::from_iter(join_all(asked).await.into_iter().flatten());
+        let is_other = |id: &PublicKey| is_there(id) && !failing.contains(id);
+        let others = |it: &Committee| (0..it.n()).filter(|&seat| is_other(&it.members[seat].id)).collect();
+        let scarce = partition.scarce(needed.saturating_sub(failing.len()), others);
+        if batches.without(&scarce).is_empty() { BTreeSet::new() } else { failing }
     }
 
     async fn probe(&self, id: PublicKey, patience: Duration) -> Option<Health> {
