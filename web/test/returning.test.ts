@@ -128,6 +128,8 @@ test("once an object is given up, its trips can be sent again and the rest taken
   }
   const count = async () => (await run("query", "--without-lost", "SELECT count(*) FROM trips")).at(-1).rows[0][0];
   assert.equal(await count(), 90);
+  await until((it) => it.archive.unreadable_objects === 0 && it.archive.fewest_fragments > 0);
+  assert.equal((await run("archive", "copy", join(dir, "copy")))[0].lacking, 0);
 
   // Every member seems to have found the same other tags.
   const spoil = (reply: Bytes) => reply.map((byte, at) => (at === reply.length - 1 ? byte ^ 1 : byte));
