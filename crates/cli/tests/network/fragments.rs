@@ -165,7 +165,9 @@ fn an_object_is_read_when_every_node_stands_aside_and_when_no_fragment_is_with_i
         _ = fs::rename(&slot, network.data(spare).join("fragments").join(slot.file_name().unwrap()));
     }
     network.restart();
-    await_fragments(&network, 0);
+    eventually("the owners have too few", || {
+        standing(&network)["fewest_fragments"].as_u64().is_some_and(|it| it < 256)
+    });
     assert_eq!((copy(&network, "strayed"), &standing(&network)["unreadable_objects"]), (before, &json!(0)));
 }
 
@@ -179,7 +181,8 @@ fn a_leaver_that_stops_with_fragments_has_not_left() {
     let leave = || network.local("leave", &format!("{spare} --shares-only --timeout 180s"));
     std::thread::scope(|scope| {
         let leaving = scope.spawn(leave);
-        eventually("it is refused", || !logged(&network, [spare], "which have not taken their fragments").is_empty());
+        let refusal = "waiting for some slots' next owners, which have not taken their fragments";
+        eventually("it is refused", || !logged(&network, [spare], refusal).is_empty());
         network.kill(&[spare]);
         leaving.join().unwrap().fails(4, "has stopped with fragments to hand on");
     });

@@ -46,6 +46,8 @@ fn a_leavers_slots_pass_on_in_the_same_block() {
 fn archiving_under(rules: Rules, (seats, nodes, groups): (u32, u32, u32)) -> Log {
     let mut charter = charter(nodes, 0);
     charter.parameters.committee_size = seats;
+    let councillor = |node| CouncilSeat { id: key("node", node).public(), ..charter.council[0] };
+    charter.council = (0..seats).map(councillor).collect();
     charter.groups = (0..groups).map(|group| key("group", group).public()).collect();
     let network = Network::founded_under(charter, rules).unwrap().under(rules);
     let grouping: fn(u32) -> u32 = if groups == 4 { |node| node % 4 } else { |node| node };
