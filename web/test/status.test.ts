@@ -30,11 +30,11 @@ async function eventually(holds: () => Promise<boolean>) {
   while (!(await holds())) await setTimeout(300, null, { signal });
 }
 
-/** Restarts a node with a page of its own, on the port that it would have as a gateway. Returns a wait for words on that. */
+/** Restarts a node with a page of its own, on a port beyond its network's. Returns a wait for words on that. */
 async function ownPage({ run, dir }: Network, index: number, limit = "") {
   const node = async () => (await run("local", "nodes", dir))[index];
   const [{ pid, address }, settings] = [await node(), `${dir}/nodes/${index}/config.toml`];
-  const status = address.replace(/\d+$/, (port: string) => Number(port) + 3);
+  const status = address.replace(/\d+$/, (port: string) => Number(port) + 100);
   process.kill(pid, "SIGKILL");
   await eventually(async () => !(await node()).running);
   const limited = readFileSync(settings, "utf8").replace("[limits]", `[limits]\n${limit}`);
@@ -156,7 +156,7 @@ test("nothing that is lost while the log stands still is called safe", async (co
   const options = "--nodes 5 --council 5 --committee 4 --indexed-rows 16 --archive-after 1s";
   const { network, page } = await watched(context, options);
   const partition = async () => (await network.run("status"))[0].partitions[0];
-  await load(network, crowd("miami", 7, 1000));
+  await load(network, crowd("miami", 20, 1000));
   await eventually(async () => (await partition()).archive?.fewest_fragments === 1024);
   await see(page, /ago the scarcest had 1024 of its 1024 fragments/);
 
@@ -195,7 +195,6 @@ test("nothing that is lost while the log stands still is called safe", async (co
   assert.equal((await partition()).holders.length, 1);
   await inspect(page, "phone-emptied");
   await emptiedSays("It has lost its shares");
-  await inspect(emptiedSays.page, "phone-emptied-node");
   await survivorSays("Keep its disk");
   await survivorSays.page.getByRole("row", { name: /sitting.*unknown/ }).waitFor();
   const doctor = await command(network, "node", "doctor", `${network.dir}/nodes/${emptied.index}`);
