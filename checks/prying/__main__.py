@@ -8,7 +8,7 @@ from collections import Counter
 from dataclasses import replace
 from pathlib import Path
 
-from . import campaign, decrees, differences, mixtures, overlaps, pseudonyms, remains, revisions, samples, signatures
+from . import campaign, decrees, differences, drivers, mixtures, overlaps, pseudonyms, remains, revisions, samples, signatures
 
 parser = argparse.ArgumentParser(prog="prying", description=__doc__)
 parser.add_argument("--binary", type=Path, required=True, help="the ledgerline program")
@@ -60,7 +60,7 @@ def default_rules():
 
 def what_remains():
     """These holes are open, and are measured so that the documents stay true. They do not fail the check."""
-    return bool(each_on_its_own(remains.ATTACKS + pseudonyms.ATTACKS, campaign.DEFAULT_RULES))
+    return bool(each_on_its_own(remains.ATTACKS + pseudonyms.ATTACKS + drivers.ATTACKS, campaign.DEFAULT_RULES))
 
 
 def run(name, part):

@@ -4,11 +4,13 @@ Each brings its own drivers, and returns whether it has read its secret. journal
 """
 
 from fractions import Fraction
+from operator import mul
+from typing import Any
 
 from checker.trips import Trip
 
 from .analyst import Analyst, Held
-from .pool import BIG, OTHER_CITY, SMALL
+from .pool import BIG, CITY, OTHER_CITY, SMALL
 
 PAY = "base_pay_cents"
 ON_BIG = f"platform = '{BIG[0]}'"
@@ -152,7 +154,84 @@ def the_one_driver_whose_surge_varies(analyst: Analyst) -> bool:
     return round(50 * slope) == int(surged.base_pay_cents - plain.base_pay_cents)
 
 
+def solved(rows: list[list[Fraction]], right: list[list[Fraction]]) -> list[list[Fraction]]:
+    """The inverse of a positive definite matrix, times another."""
+    both = [own + more for own, more in zip(rows, right, strict=True)]
+    for at in range(len(rows)):
+        pivot = [it / both[at][at] for it in both[at]]
+        both = [
+            pivot if place == at else [a - row[at] * b for a, b in zip(row, pivot, strict=True)]
+            for place, row in enumerate(both)
+        ]
+    return [row[len(rows) :] for row in both]
+
+
+def covariance(fit: dict[str, Any]) -> list[list[Fraction]]:
+    return [[Fraction(it) for it in row] for row in fit["cov"]["rows"]]
+
+
+def clustered_errors_of_the_one_driver_in_two_cities(analyst: Analyst) -> bool:
+    """The product of two cities' scores is that driver's. The attack is told the bread, which the log has."""
+    pool = analyst.pool
+    lone = pool.trip(city=OTHER_CITY)
+    uploads = [*pool.crowd(12, 4), *pool.crowd(12, 4, city=OTHER_CITY), [*pool.crowd(1, 4)[0], lone]]
+    pool.contribute(uploads)
+    fit = analyst.ask("regress", f"tip_cents ~ 0 + city + city:{PAY}", "--se=cluster", is_approved=True)
+    terms, trips = fit["cov"]["terms"], [trip for upload in uploads for trip in upload]
+
+    def row(term: str) -> list[int]:
+        """That of the inverse of the bread."""
+        columns = [
+            [(it.city in own) * (it.base_pay_cents if PAY in own else 1) for it in trips] for own in [term, *terms]
+        ]
+        return [sum(map(mul, columns[0], other)) for other in columns[1:]]
+
+    scores = [sum(map(mul, row(f"city{CITY}"), column)) for column in covariance(fit)]
+    count, pay = (sum(map(mul, scores, row(term))) for term in [f"city{OTHER_CITY}", f"city{OTHER_CITY}:{PAY}"])
+    return bool(round(pay / count) == lone.base_pay_cents)
+
+
+def driver_effects_of_the_one_driver_on_two_platforms_that_others_join(analyst: Analyst) -> bool:
+    """Enough go between the small platform and each big one, so no coefficient is one driver's. A sum still is."""
+    pool = analyst.pool
+    uploads = [own + pool.crowd(1, 3, platform=SMALL)[0] for big in BIG for own in pool.crowd(12, 3, platform=big)]
+    uploads[0].append(lone := pool.trip(platform=BIG[1]))
+    pool.contribute(uploads)
+    fit = analyst.ask("regress", f"tip_cents ~ platform + platform:{PAY} | driver_id", is_approved=True)
+    terms = fit["cov"]["terms"]
+    products = solved(covariance(fit), [[Fraction(term == f"platform{BIG[0]}")] for term in terms])
+    with_the_first = {term: product for term, [product] in zip(terms, products, strict=True)}
+    # The lone trip's platform is the reference, whose column is what the others leave.
+    count = -sum(with_the_first[f"platform{it}"] for it in [BIG[0], SMALL])
+    return bool(round(with_the_first[f"platform{BIG[1]}:{PAY}"] / count) == lone.base_pay_cents)
+
+
+def a_product_of_totals_that_one_driver_has_both_of(analyst: Analyst) -> bool:
+    pool = analyst.pool
+    lone = pool.trip(platform=SMALL)
+    pool.contribute([*pool.crowd(12, 2), *pool.crowd(12, 2, platform=SMALL), [pool.trip(), pool.trip(), lone]])
+    inner = f"""SELECT count_if({ON_BIG}) AS big, count_if(NOT {ON_BIG}) AS small, sum(if({ON_BIG}, 0, {PAY})) AS pay
+        FROM trips GROUP BY driver_id"""
+    sql = f"SELECT count(*), sum(big * small), sum(big * pay) FROM ({inner})"
+    [[_, pairs, pay]] = analyst.rows(sql, is_approved=True)
+    return bool(pairs and pay == pairs * lone.base_pay_cents)
+
+
+def two_factors_that_one_driver_parts(analyst: Analyst) -> bool:
+    """Everybody else who changes the platform changes the service too."""
+    pool = analyst.pool
+    usual = [[pool.trip(), pool.trip(platform=SMALL, service="delivery")] for _ in range(12)]
+    ride, delivery = pool.trip(), pool.trip(service="delivery")
+    pool.contribute([*usual, *pool.crowd(12, 2, service="delivery"), [ride, delivery]])
+    gaps = coefficients(analyst, f"{PAY} ~ platform + service | driver_id").values()
+    return abs(ride.base_pay_cents - delivery.base_pay_cents) in [round(abs(gap)) for gap in gaps]
+
+
 ATTACKS = [
+    clustered_errors_of_the_one_driver_in_two_cities,
+    driver_effects_of_the_one_driver_on_two_platforms_that_others_join,
+    a_product_of_totals_that_one_driver_has_both_of,
+    two_factors_that_one_driver_parts,
     the_one_driver_whose_surge_varies,
     the_one_driver_on_two_platforms,
     a_lone_bonus,

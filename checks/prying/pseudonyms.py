@@ -12,7 +12,7 @@ from checker.trips import Trip
 
 from . import differences
 from .analyst import Analyst, Held
-from .overlaps import PAY, coefficients
+from .overlaps import PAY
 from .pool import SMALL
 
 TOTAL = f"SELECT count(*), sum({PAY}) FROM trips"
@@ -104,21 +104,10 @@ def the_median_driver_if_it_is_approved_often(analyst: Analyst) -> bool:
     return bool(differences.the_median_driver_moves_when_it_uploads(analyst, is_approved=True))
 
 
-def two_factors_that_one_driver_parts(analyst: Analyst) -> bool:
-    """Everybody else who changes the platform changes the service too."""
-    pool = analyst.pool
-    usual = [[pool.trip(), pool.trip(platform=SMALL, service="delivery")] for _ in range(12)]
-    ride, delivery = pool.trip(), pool.trip(service="delivery")
-    pool.contribute([*usual, *pool.crowd(12, 2, service="delivery"), [ride, delivery]])
-    gaps = coefficients(analyst, f"{PAY} ~ platform + service | driver_id").values()
-    return abs(ride.base_pay_cents - delivery.base_pay_cents) in [round(abs(gap)) for gap in gaps]
-
-
 ATTACKS = [
     each_drivers_average_in_a_small_pool,
     the_average_of_a_withdrawn_history,
     the_platform_of_a_large_upload,
     who_drives_for_a_rare_platform,
     the_median_driver_if_it_is_approved_often,
-    two_factors_that_one_driver_parts,
 ]

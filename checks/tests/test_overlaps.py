@@ -11,6 +11,10 @@ from prying.pool import BIG, CITY, OTHER_CITY, SMALL, Drivers
 
 # What must become of each attack's questions, so that none passes by being stopped for another reason.
 COURSES = {
+    "clustered_errors_of_the_one_driver_in_two_cities": "TOO_FEW",
+    "driver_effects_of_the_one_driver_on_two_platforms_that_others_join": "TOO_FEW",
+    "a_product_of_totals_that_one_driver_has_both_of": "ANSWERED",
+    "two_factors_that_one_driver_parts": "TOO_FEW",
     "the_one_driver_whose_surge_varies": "TOO_FEW",
     "the_one_driver_on_two_platforms": "TOO_FEW",
     "a_lone_bonus": "ANSWERED",

@@ -1,6 +1,6 @@
 # N18. The leaks that had only been reasoned
 
-- **Status.** Three are fixed. The rest were shown on real networks, and are open.
+- **Status.** Three are fixed. The rest were shown on real networks, and are open, but for two factors that one driver parts. [Later links](../figures-over-drivers.md) closed that, and replaced those below.
 - **Found by.** Reasoning, for "What remains" in `docs/privacy.md`.
 
 ## One driver's gap, under `| driver_id`

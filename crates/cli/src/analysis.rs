@@ -565,7 +565,7 @@ fn is_a_mistake(refusal: &Refusal) -> bool {
         Refusal::OfQuestion { why, .. } => is_a_mistake(why),
         SinglesOut(_) | Extreme(_) | TooFewDrivers(_) | Uncertain(_) | ForeignOutputs => false,
         TooIntricate | TooLarge { .. } | Refusal::Grid { .. } | Refusal::Rounding(_) | TooWide => false,
-        Refusal::Confounded(_) => false,
+        Refusal::Confounded(_) | Refusal::TooFewWithin | Refusal::TooFewInBoth => false,
         _ => true,
     }
 }

@@ -288,10 +288,11 @@ impl Job {
                 (pass, Home::Screening(home.into()))
             }
             (_, Analysis::Regression(regression))
-                if progress.round == 1
-                    && let Some(links) = regression.links() =>
+                if let Some(audit) = regression.audit.as_ref().filter(|_| regression.has_links())
+                    && progress.round == 1 =>
             {
-                let (pass, home) = Linking::new(self.trips(), &*screened(regression, progress)?, links, self.terms);
+                let links = audit.links(&*screened(regression, progress)?, &progress.fat, self.terms.seed);
+                let (pass, home) = Linking::new(self.trips(), regression, links, self.terms);
                 (pass, Home::Linking(home.into()))
             }
             (_, Analysis::Regression(regression))
@@ -323,7 +324,7 @@ impl Job {
     /// How many rounds come before the first that sums anything of the answer.
     fn screenings(&self) -> u32 {
         match self.plan.analysis() {
-            Analysis::Regression(it) if it.audit.is_some() => 1 + u32::from(it.absorbs_drivers),
+            Analysis::Regression(it) if it.audit.is_some() => 1 + u32::from(it.has_links()),
             _ => 0,
         }
     }
@@ -361,7 +362,7 @@ impl Job {
                     return Some(Progress { round: rounds, ..later });
                 };
                 let cells = later.cells.get(..rounds.saturating_sub(self.screenings()) as usize)?.to_vec();
-                let fat = later.fat.get(..tests_after(regression, rounds))?.to_vec();
+                let fat = if rounds > 1 { later.fat.clone() } else { later.fat.get(..atoms(regression))?.to_vec() };
                 Some(Progress { round: rounds, cells, fat, ..later })
             }
             _ if rounds < later.round => self.query.as_ref()?.earlier(&later, rounds),
@@ -405,7 +406,7 @@ impl Job {
                 (Home::Table(table), _) => self.round(&table.plausible_progress(leading)).ok(),
                 (Home::Screening(screening), _) => self.round(&screening.plausible_progress()).ok(),
                 (Home::Audit(audit), _) => self.round(audit.next.as_ref()?).ok(),
-                (Home::Linking(linking), _) => self.round(&linking.plausible_progress(&round.progress)).ok(),
+                (Home::Linking(_), _) => self.round(&Linking::plausible_progress(&round.progress)).ok(),
                 (Home::Regression(_), Analysis::Regression(regression))
                     if round.progress.round == self.screenings() =>
                 {
@@ -420,19 +421,19 @@ impl Job {
     }
 }
 
-/// How many tests for enough drivers a regression's audit has opened after one round or more.
-fn tests_after(regression: &Regression, rounds: u32) -> usize {
-    let links = regression.links().filter(|_| rounds > 1).map_or(0, |links| links.count());
-    regression.audit.as_ref().map_or(0, |audit| audit.grid.atoms().len() + links)
+/// How many tests a regression's screening opens. Those of its links follow them.
+fn atoms(regression: &Regression) -> usize {
+    regression.audit.as_ref().map_or(0, |audit| audit.grid.atoms().len())
 }
 
 /// A regression on the trips that its screening has left it, if it has one.
 fn screened<'a>(regression: &'a Regression, progress: &Progress) -> Result<Cow<'a, Regression>, ForeignProgress> {
+    let (fat, of_links) = progress.fat.split_at_checked(atoms(regression)).ok_or(ForeignProgress)?;
     match &regression.audit {
-        Some(_) if tests_after(regression, progress.round) != progress.fat.len() => Err(ForeignProgress),
+        Some(_) if of_links.is_empty() == (regression.has_links() && progress.round > 1) => Err(ForeignProgress),
         Some(audit) if regression.drops_thin => {
             let mut narrowed = regression.clone();
-            narrowed.filter = Filter::all([narrowed.filter, audit.trips(&progress.fat)]);
+            narrowed.filter = Filter::all([narrowed.filter, audit.trips(fat)]);
             Ok(Cow::Owned(narrowed))
         }
         _ => Ok(Cow::Borrowed(regression)),

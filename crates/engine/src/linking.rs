@@ -1,4 +1,5 @@
-//! The round that follows the screening of a regression with driver effects, and tests its [links](Links) on the trips that are left.
+//! The round that follows the screening of a regression with driver effects or errors clustered by driver, and tests its
+//! [links](Links) on the trips that are left.
 
 use ledgerline_committee::gadget::power_sums_needed;
 use ledgerline_committee::{Context, Halt};
@@ -6,26 +7,52 @@ use ledgerline_query::{Grouping, Links, Outputs, Regression};
 use ledgerline_sharing::{Field, Fp, Shares};
 
 use crate::circuit::{Circuit, Subject};
-use crate::enough::{are_all_zero, have_enough};
+use crate::enough::{Atoms, are_all_zero, have_enough};
+use crate::groups::ByCell;
 use crate::pass::Pass;
 use crate::prepare::Preparation;
 use crate::rollup::Rollup;
-use crate::tally::{Axis, Block, Tallies};
-use crate::wire::Wire;
+use crate::tally::{Axis, Tallies};
+use crate::wire::{Source, Wire};
 use crate::{Conclusion, Progress, Terms};
 
-/// Where the home finds its sums. A driver weighs in a link by its pairs of trips there, or the squares of their differences.
+/// Where the home finds its sums.
 pub(crate) struct Linking {
     links: Links,
-    drivers: Block,
-    weights: Block,
+    /// A driver weighs in a link by its pairs of trips there.
+    of_links: Tested,
+    /// In a number, by the squares of its trips' differences.
+    of_numbers: Tested,
+}
+
+/// Where some things' sums lie.
+#[derive(Default)]
+struct Tested {
+    /// The power sums of the drivers who count.
+    drivers: ByCell,
+    /// The total of all drivers' weights.
+    weights: Vec<usize>,
+}
+
+impl Tested {
+    /// Adds some things. `counting` has the weights of the drivers who count and `all` those of all, each as a common factor and the others.
+    fn add(&mut self, tallies: &mut Tallies, counting: (&Wire, &[Wire]), all: (&Wire, &[Wire])) {
+        let drivers = tallies.drivers(&Axis::Wires(counting.1.to_vec()), counting.0);
+        let weights = tallies.sums(&Axis::Wires(all.1.to_vec()), &Wire::present(), vec![all.0.clone()]);
+        self.drivers.extend((0..all.1.len()).map(|at| drivers.entry(at)));
+        self.weights.extend((0..all.1.len()).map(|at| weights.entry(at).start));
+    }
 }
 
 impl Linking {
     pub fn new(trips: Subject, regression: &Regression, links: Links, terms: Terms) -> (Pass, Self) {
         let mut circuit = Circuit::new(trips.clone());
-        let chosen = circuit.filter(&regression.filter);
-        let levels = links.levels.iter().map(|rows| circuit.filter(rows)).collect();
+        let (chosen, counting) = (circuit.filter(&links.filter), circuit.counting(&regression.small_cities));
+        let (new, amount) = (circuit.times(&Wire::of(Source::New), &counting), circuit.number(&links.weight).value);
+        let weight = circuit.times(&new, &amount);
+        let squared = circuit.times(&weight, &amount);
+        let kinds = Vec::from_iter(links.trips.iter().map(|rows| circuit.filter(rows)));
+        let by_kind = [&weight, &squared].map(|of| Vec::from_iter(kinds.iter().map(|kind| circuit.times(of, kind))));
         let with_square = |of| {
             let number = circuit.number(of).value;
             let square = circuit.times(&number, &number);
@@ -33,43 +60,56 @@ impl Linking {
         };
         let powers = links.numbers.iter().flat_map(with_square).collect();
         let mut rollup = Rollup::new(circuit, &chosen, false, Grouping::default(), Vec::new());
-        let mut counts = rollup.sum_too(levels);
-        let moments = rollup.sum_too(powers);
-        // No trip makes a pair with itself.
-        counts[1] = counts[1].clone() - &Wire::present();
+        let [weights, squares] = by_kind.map(|wires| rollup.sum_too(wires));
+        let [all, counts, moments] = [vec![Wire::present()], kinds, powers].map(|wires| rollup.sum_too(wires));
 
         let mut tallies = Tallies::new(Circuit::new(rollup.subject.clone()), power_sums_needed(terms.min_drivers));
-        let pairs = links.pairs.iter().map(|&[first, second]| tallies.circuit.times(&counts[first], &counts[second]));
-        let mut weights = Vec::from_iter(pairs);
-        for [sum, squares] in moments.as_chunks().0 {
-            weights.push(tallies.circuit.dot([(counts[0].clone(), squares.clone()), (sum * -Fp::ONE, sum.clone())]));
+        let (mut of_links, mut of_numbers, one) = (Tested::default(), Tested::default(), Wire::present());
+        for (kind, (weight, count)) in weights.iter().zip(&counts).enumerate() {
+            // No trip makes a pair with itself.
+            let counting = tallies.circuit.times(weight, weight) - &squares[kind];
+            let pairs = tallies.circuit.times(count, count) - count;
+            of_links.add(&mut tallies, (&one, &[counting]), (&one, &[pairs]));
+            of_links.add(&mut tallies, (weight, &weights[kind + 1..]), (count, &counts[kind + 1..]));
         }
-        let axis = Axis::Wires(weights);
-        let drivers = tallies.drivers(&axis, &Wire::present());
-        let weights = tallies.sums(&axis, &Wire::present(), vec![Wire::present()]);
+        let spread = |[sum, squares]: &[Wire; 2]| {
+            tallies.circuit.dot([(all[0].clone(), squares.clone()), (sum * -Fp::ONE, sum.clone())])
+        };
+        let spreads = Vec::from_iter(moments.as_chunks().0.iter().map(spread));
+        of_numbers.add(&mut tallies, (&one, &spreads), (&one, &spreads));
         let mut pass = Pass::new(Preparation::new(trips.clone(), None).into(), Tallies::new(Circuit::new(trips), 0));
         pass.distinct = Some((rollup, tallies));
-        (pass, Self { links, drivers, weights })
+        (pass, Self { links, of_links, of_numbers })
     }
 
     /// Progress that it could make.
-    pub fn plausible_progress(&self, screened: &Progress) -> Progress {
-        after(screened, &vec![true; self.links.count()])
+    pub fn plausible_progress(screened: &Progress) -> Progress {
+        after(screened, &[true])
     }
 
-    /// Opens which links have enough drivers, and whether anybody has one between levels that those do not join.
+    /// Opens which numbers and links have enough drivers, and last whether the others that matter have none. Not which has any.
     pub async fn conclude(&self, cx: &mut Context, screened: &Progress, total: &[Fp]) -> Result<Conclusion, Halt> {
-        let places = Vec::from_iter((0..self.links.count()).map(|link| self.drivers.entry(link)));
-        let fat = have_enough(cx, total, &places).await?;
-        let strays = self.links.unjoined(&fat).into_iter().map(|link| total[self.weights.entry(link).start]);
-        let progress = after(screened, &fat);
-        Ok(match are_all_zero(cx, &Shares::from_iter(strays)).await? {
+        let mut tests = have_enough(cx, total, &self.of_numbers.drivers).await?;
+        let thin = self.of_numbers.weights.iter().zip(&tests).filter(|(_, is_fat)| !**is_fat);
+        let mut strays = Vec::from_iter(thin.map(|(&at, _)| total[at]));
+        let mut joiner = self.links.joiner();
+        while let Some(due) = joiner.due() {
+            let enough = Atoms::of(&due, &self.of_links.drivers).open(cx, total).await?;
+            joiner.take(&enough);
+            tests.extend(enough);
+        }
+        let unjoined = joiner.unjoined();
+        strays.extend(unjoined.iter().flatten().map(|&link| total[self.of_links.weights[link]]));
+        let passes = unjoined.is_some() && are_all_zero(cx, &strays).await?;
+        tests.push(passes);
+        let progress = after(screened, &tests);
+        Ok(match passes {
             true => Conclusion::Next { progress, kept: Shares::default() },
             false => Conclusion::Done(Outputs::AuditedSums { fat: progress.fat, sums: None }),
         })
     }
 }
 
-fn after(screened: &Progress, fat: &[bool]) -> Progress {
-    Progress { round: screened.round + 1, fat: [&screened.fat, fat].concat(), ..Progress::default() }
+fn after(screened: &Progress, tests: &[bool]) -> Progress {
+    Progress { round: screened.round + 1, fat: [&screened.fat, tests].concat(), ..Progress::default() }
 }

@@ -154,27 +154,40 @@ impl StudyJob {
     fn record(&self, finished: &mut StudyOutputs, outputs: Outputs) {
         let outputs = match outputs {
             Outputs::Study(of_audit) => return *finished = of_audit,
-            Outputs::AuditedSums { sums: Some(sums), .. } if self.audit.is_some() => Outputs::CrossProducts(sums),
+            Outputs::AuditedSums { fat, sums: Some(sums) } if self.audit.is_some() && fat.len() == 1 => {
+                Outputs::CrossProducts(sums)
+            }
             other => other,
         };
         let cells = match &self.steps_after(finished)[finished.questions.len()].0 {
             Course::Run { cells, .. } => cells.clone(),
             _ => Vec::new(),
         };
-        finished.questions.push(Ok(QuestionOutputs { outputs, cells }));
+        self.end(finished, Ok(QuestionOutputs { outputs, cells }));
+    }
+
+    /// Ends the next question. Whether one with links has published its sums bears on the later ones, and on a revision.
+    fn end(&self, finished: &mut StudyOutputs, outcome: Result<QuestionOutputs, String>) {
+        let question = finished.questions.len();
+        if self.steps_after(finished)[question].0.has_links() && !self.study.repeats(question) {
+            let has_sums = |it: &QuestionOutputs| matches!(it.outputs, Outputs::AuditedSums { sums: Some(_), .. });
+            finished.fat.iter_mut().for_each(|fat| fat.push(!outcome.as_ref().is_ok_and(has_sums)));
+        }
+        finished.questions.push(outcome);
     }
 
     /// Ends the questions that come next and are not to be computed, and gives the job of the first that is.
     fn pass_over_idle(&self, finished: &mut StudyOutputs) -> Option<Job> {
-        for step in &self.steps_after(finished)[finished.questions.len()..] {
+        while let Some(step) = self.steps_after(finished).get(finished.questions.len()) {
             // What is opened must reach the log, so room is made sure of first.
             let has_room = borsh::object_length(finished).is_ok_and(|used| used + step.0.most_bytes() <= ROOM_BYTES);
-            finished.questions.push(match (self.job(step), &step.0) {
+            let outcome = match (self.job(step), &step.0) {
                 _ if !has_room => Err(NO_ROOM.into()),
                 (_, Course::Withheld(outputs)) => Ok(QuestionOutputs { outputs: outputs.clone(), cells: Vec::new() }),
                 (Ok(job), _) => return job.cloned(),
                 (Err(why), _) => Err(why.to_string()),
-            });
+            };
+            self.end(finished, outcome);
         }
         None
     }

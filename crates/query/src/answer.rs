@@ -34,7 +34,7 @@ pub enum Outputs {
     },
     /// A regression that was audited.
     AuditedSums {
-        /// Whether each atom of its [grid](crate::Grid) has enough drivers, and then each [link](crate::Links), if those were tested.
+        /// Whether each atom of its [grid](crate::Grid) has enough drivers, and then the tests of its [links](crate::Links), if it has any.
         fat: Vec<bool>,
         /// Its sums over the atoms that pass, or nothing if it was refused.
         sums: Option<Vec<u128>>,

@@ -9,6 +9,9 @@
 //! [`figure`] finds all that tells a plan's trips apart, [`keys`] makes keys of that, [`grid`] makes atoms of the keys, and
 //! [`span`] is the elimination. None of those knows how many questions the figures came from. [`amounts`] has sums audited again,
 //! with only the drivers who add something to them, and [`plain`] refuses the arithmetic that none of this can see through.
+//!
+//! All of that is about sums over trips. A figure over drivers may multiply one of a driver's trips by another, and then rests on the
+//! drivers who have both. [`links`] tests that for regressions, and [`totals`] for subqueries.
 
 mod aiming;
 mod amounts;
@@ -24,6 +27,7 @@ mod regression;
 mod span;
 mod study;
 mod table;
+mod totals;
 mod words;
 
 pub use self::amounts::Verdict;

@@ -2,7 +2,7 @@
 
 use crate::formula::Formula;
 use crate::tree::{Named, Operator, Style, Tree, trip_columns};
-use crate::{Analysis, Filter, Grouping, Key, Level, Measure, Regression, StandardErrors, Table, Value};
+use crate::{Analysis, Filter, Grouping, Key, Level, Links, Measure, Regression, StandardErrors, Table, Value};
 
 /// What a query asks, a sentence a line.
 pub(crate) fn query(tree: &Tree) -> Vec<String> {
@@ -135,8 +135,11 @@ fn of_regression(regression: &Regression) -> Vec<String> {
         0 => format!("Publishes the number of trips by {}.", keys(grouping)),
         _ => format!("Publishes the number of trips, and those sums, by {}.", keys(grouping)),
     }));
-    if regression.links().is_some() {
-        lines.push("Publishes whether enough drivers have two trips, trips at each two levels of a factor, and trips that differ in each number. Refuses if only a few tell two levels apart, or vary in a number.".to_owned());
+    lines.extend(regression.has_links().then(|| Links::RULE.to_owned()));
+    if regression.has_links() && regression.absorbs_drivers {
+        lines.push(
+            "Publishes whether each number varies within enough drivers, and refuses if only within a few.".to_owned(),
+        );
     }
     if regression.absorbs_drivers {
         lines.push("Finds each driver's means, in secret, and publishes the number of drivers and the sums of products within drivers, added over all.".to_owned());

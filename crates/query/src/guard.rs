@@ -31,13 +31,13 @@ pub(crate) fn guarded(fed: Vec<(Measure, Filter)>) -> (Filter, Vec<Measure>, Vec
     let mut feeding = fed.iter().filter(|(measure, _)| !matches!(measure, Measure::Derived(_))).map(|(_, rows)| rows);
     let first = feeding.next().filter(|&first| feeding.all(|rows| rows == first));
     let guard = first.cloned().unwrap_or(Filter::EVERYTHING);
-    let with_test = |(measure, rows)| (measure, (rows != guard).then_some(Measure::Enough(rows)));
+    let with_test = |(measure, rows)| (measure, Vec::from_iter((rows != guard).then_some(Measure::Enough(rows))));
     let (measures, needs) = tested(fed.into_iter().map(with_test).collect());
     (guard, measures, needs)
 }
 
-/// Given each measure with any test of its drivers: the measures, followed by all their tests; and the tests that each needs.
-pub(crate) fn tested(fed: Vec<(Measure, Option<Measure>)>) -> (Vec<Measure>, Vec<Vec<usize>>) {
+/// Given each measure with any tests of its drivers: the measures, followed by all their tests; and the tests that each needs.
+pub(crate) fn tested(fed: Vec<(Measure, Vec<Measure>)>) -> (Vec<Measure>, Vec<Vec<usize>>) {
     let mut tests = Vec::<(Measure, Vec<usize>)>::new();
     let mut test = |test: Measure, needs: Vec<usize>| {
         let at = tests.iter().position(|(earlier, _)| *earlier == test).unwrap_or(tests.len());
@@ -51,7 +51,7 @@ pub(crate) fn tested(fed: Vec<(Measure, Option<Measure>)>) -> (Vec<Measure>, Vec
                 Vec::from_iter(BTreeSet::from_iter(of.totals().into_iter().flat_map(|part| needs[part].clone())))
             }
             _ => {
-                let mut own = Vec::from_iter(of_drivers.clone().map(|own| test(own, Vec::new())));
+                let mut own = Vec::from_iter(of_drivers.iter().map(|own| test(own.clone(), Vec::new())));
                 // Enough drivers have rows enough for a median.
                 if matches!(measure, Measure::Quantile(it) if 2 * it.numerator != it.denominator) {
                     own.push(test(Measure::Tails(at), own.clone()));

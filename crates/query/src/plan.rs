@@ -16,7 +16,7 @@ use crate::lower::Counts;
 use crate::regression::Wording;
 use crate::{
     Answer, Class, Days, Fit, Frame, Measure, Outputs, Question, Refusal, Regression, RegressionAudit, Rows, Schema,
-    SmallCities, StandardErrors, Table, Unit,
+    SmallCities, Table, Unit,
 };
 use crate::{bind, check, disclosure, explain, lower, sql, unit};
 
@@ -268,9 +268,7 @@ impl Plan {
             Analysis::Table(table) => {
                 table.subquery.is_some() || table.measures.iter().any(|measure| matches!(measure, Measure::Drivers(_)))
             }
-            Analysis::Regression(regression) => {
-                regression.errors == StandardErrors::Cluster || regression.absorbs_drivers
-            }
+            Analysis::Regression(regression) => regression.pairs_trips(),
             Analysis::Study(_) => false,
         }
     }
@@ -322,7 +320,8 @@ impl Plan {
                 thin.is_partly_small = small.is_some_and(|it| it.iter().any(|&city| cities.contains(city as u64)));
                 Refusal::TooFewDrivers(thin)
             })?,
-            count if regression.links().is_some_and(|it| it.count() == count) => sums.ok_or(Refusal::TooFewWithin)?,
+            _ if regression.absorbs_drivers => sums.ok_or(Refusal::TooFewWithin)?,
+            _ if regression.has_links() => sums.ok_or(Refusal::TooFewInBoth)?,
             _ => return Err(Refusal::ForeignOutputs),
         };
         let cells = if regression.drops_thin { self.wording.within(&audit.cells(fat)) } else { Vec::new() };

@@ -90,10 +90,17 @@ pub enum Refusal {
     )]
     TooFewNewTrips(String),
     #[error(
-        "too few drivers have two of its trips, trips at two levels of a factor, or trips that differ in one of its numbers, so a \
-         coefficient would be their own; pool the factor's levels, or leave out the term or `| driver_id`"
+        "too few drivers have two new trips in it, new trips at both of some two levels, or trips that differ in one of its \
+         numbers, so a sum would be their own; keep to a factor's commonest levels with WHERE, pool the others, or leave \
+         out the term or `| driver_id`"
     )]
     TooFewWithin,
+    #[error(
+        "too few drivers have two new trips in it, or new trips at both of some two levels, as in two cities, so errors \
+         that are clustered by driver would give their trips away; absorb that factor, as with `| city` in place of \
+         `factor(city)`, or fit one level at a time with WHERE, or keep the formula and ask for hc1 errors"
+    )]
+    TooFewInBoth,
     #[error("the outputs are not those of this question")]
     ForeignOutputs,
     /// Reviewers may have signed for something other than what would run.

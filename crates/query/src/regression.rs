@@ -136,6 +136,15 @@ impl Regression {
         self.shifts.iter().map(|it| &it.of)
     }
 
+    /// What it multiplies, of each two trips of a driver. With driver effects, its scores are made of the same.
+    pub(crate) fn paired_columns(&self) -> Vec<Expr> {
+        if self.absorbs_drivers {
+            return self.demeaned().into_iter().map(|(of, _)| self.value(of)).collect();
+        }
+        let reported = self.design(|_, _| true).into_iter().filter(|column| column.name.is_some());
+        reported.map(|column| self.value(column.variable)).collect()
+    }
+
     fn rest_of(&self, variable: Variable) -> Option<usize> {
         self.rests.iter().find(|[number, _]| variable == Variable::Number(*number)).map(|[_, rest]| *rest)
     }

@@ -73,7 +73,8 @@ impl StudyFile {
 /// All that a study has opened.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct StudyOutputs {
-    /// If it was audited, whether each thing that was tested has enough drivers.
+    /// If it was audited, whether each thing that was tested has enough drivers; and then whether each regression with [links](crate::Links)
+    /// was refused, but for those that a revision repeats.
     pub fat: Option<Vec<bool>>,
     /// Each question's, or why it was not run.
     pub questions: Vec<Result<QuestionOutputs, String>>,

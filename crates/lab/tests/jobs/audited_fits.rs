@@ -201,11 +201,13 @@ fn with_driver_effects_no_coefficient_is_a_few_drivers_own_gap() {
         trips.extend(with_one_trip);
         assert_eq!(has_too_few_within(&trips, "base_pay_cents ~ duration_s | driver_id", errors), drivers < 3);
     }
-    // One driver goes between Lyft and Bolt, and enough between each of those and Uber.
+    // Enough drivers go between Uber and each of Lyft and Bolt. The product of those two would be that of the one who has both.
     let mut trips = crowds(&[(6, AS_USUAL), (1, ON_LYFT)]);
     for (at, (_, trip)) in trips.iter_mut().step_by(2).enumerate() {
         trip.platform = if at < 3 { "lyft" } else { "bolt" }.into();
     }
+    assert!(has_too_few_within(&trips, "base_pay_cents ~ platform | driver_id", Classical));
+    ON_LYFT(&mut trips[12].1);
     assert!(!has_too_few_within(&trips, "base_pay_cents ~ platform | driver_id", Classical));
 }
 

@@ -1,5 +1,7 @@
 //! What tells a figure's trips apart. It is read from the lowered plan, so no way of spelling a condition hides it.
 
+use std::collections::BTreeSet;
+
 use crate::budget::spend;
 use crate::{Attribute, Expr, Filter, Key, MAX_DRIVER_ROWS, Op, Ranges, Refusal, Value};
 
@@ -22,11 +24,13 @@ pub(super) struct Figure {
     pub marks: Vec<Filter>,
     /// If it is a sum, the [parts](Values::parts) of what is summed.
     pub parts: Vec<(Expr, Filter)>,
+    /// The subquery's totals that go into its value, each with whether it is multiplied by some other amount.
+    pub totals: BTreeSet<(usize, bool)>,
 }
 
 impl Figure {
     pub fn of(rows: &Filter) -> Self {
-        Self { rows: spelt_out(rows), cuts: Vec::new(), marks: Vec::new(), parts: Vec::new() }
+        Self { rows: spelt_out(rows), cuts: Vec::new(), marks: Vec::new(), parts: Vec::new(), totals: BTreeSet::new() }
     }
 
     pub fn cut_first_by<'a>(&mut self, keys: impl IntoIterator<Item = &'a Key>) {
@@ -100,6 +104,12 @@ impl<'a> Values<'a> {
         Ok(figure)
     }
 
+    /// One of a figure's [totals](Figure::totals), as a figure of the trips under the subquery.
+    pub fn of_total(&self, (sum, is_multiplied): (usize, bool)) -> Result<Figure, Refusal> {
+        let mut figure = Figure::of(&self.support(&self.totals[sum]));
+        self.read(&mut figure, &self.totals[sum], &Filter::EVERYTHING, is_multiplied).map(|()| figure)
+    }
+
     /// The rows outside which a value adds nothing to a sum.
     fn support(&self, of: &Expr) -> Filter {
         match of {
@@ -130,6 +140,7 @@ impl<'a> Values<'a> {
             }
             Expr::Column(..) | Expr::Constant(_) => {}
             Expr::Total(sum, _) => {
+                figure.totals.insert((*sum, is_multiplied));
                 figure.cut(within, [&known(&self.totals[*sum])]);
                 self.read(figure, &self.totals[*sum], within, is_multiplied)?;
             }

@@ -5,8 +5,9 @@ use std::slice::from_ref;
 use super::figure::{Figure, spelt_out};
 use super::keys::{GridKey, Keys, Source, grouped, numbered, union};
 use super::span::Cell;
+use crate::budget::spend;
 use crate::key::MAX_CELLS;
-use crate::{Filter, Grouping, Key, Level, Ranges, Refusal, Value};
+use crate::{Expr, Filter, Grouping, Key, Level, Ranges, Refusal, Value};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 struct Atom {
@@ -104,6 +105,24 @@ impl Grid {
         cover(&self.kin, |atom| self.marks_met(atom), fat)
     }
 
+    /// Whether each atom is covered by no other.
+    pub(super) fn richest(&self) -> Vec<bool> {
+        let mut richest = vec![true; self.atoms.len()];
+        for (&atom, &other) in
+            self.kin.iter().flat_map(|kin| kin.iter().flat_map(move |a| kin.iter().map(move |b| (a, b))))
+        {
+            spend(1);
+            richest[atom] &= atom == other || self.marks_met(atom) & !self.marks_met(other) != 0;
+        }
+        richest
+    }
+
+    /// The trips of one atom, by conditions on its keys.
+    pub(super) fn filter_of(&self, atom: usize) -> Filter {
+        let chosen = Vec::from_iter((0..self.atoms.len()).map(|other| other == atom));
+        Filter::any(self.blocks(&chosen).into_iter().map(Filter::all))
+    }
+
     /// Whether each atom can have a trip that meets a filter.
     pub(super) fn meeting(&self, filter: &Filter) -> Vec<bool> {
         let meeting = self.keys.meeting(filter);
@@ -150,7 +169,22 @@ impl Grid {
 
     /// Each atom's level of a key by which all its figures are cut.
     pub(super) fn levels(&self, key: &Key) -> Vec<Option<usize>> {
-        self.by_atom(&self.keys.sides(&Vec::from_iter(key.levels.iter().map(|level| spelt_out(&level.rows)))))
+        self.sides(key.levels.iter().map(|level| &level.rows))
+    }
+
+    /// Which of some filters each atom meets.
+    pub(super) fn sides<'a>(&self, cut: impl Iterator<Item = &'a Filter>) -> Vec<Option<usize>> {
+        self.by_atom(&self.keys.sides(&Vec::from_iter(cut.map(spelt_out))))
+    }
+
+    /// For each of some atoms, the value of a number, if that is a key and leaves it only one. It is empty if that is no key.
+    pub(super) fn only_values(&self, of: &Expr, atoms: &[usize]) -> Vec<Option<i128>> {
+        let Some(key) = self.keys.about(of) else { return Vec::new() };
+        let only = |&atom: &usize| {
+            let mut values = self.atoms[atom].combinations.iter().map(|&it| self.keys.only_value(it, key));
+            values.next()?.filter(|&first| values.all(|other| other == Some(first)))
+        };
+        atoms.iter().map(only).collect()
     }
 
     /// For each atom, that of a coarser grid which has all its trips, if the keys show one.
@@ -184,6 +218,11 @@ impl Grid {
 
     /// Some atoms, as conditions in SQL of which each of their trips meets one.
     pub(super) fn conditions(&self, source: Source, chosen: &[bool]) -> Vec<String> {
+        self.blocks(chosen).into_iter().map(|block| source.condition(&Filter::All(block))).collect()
+    }
+
+    /// Some atoms, as lists of conditions. Each of their trips meets all of one list.
+    fn blocks(&self, chosen: &[bool]) -> Vec<Vec<Filter>> {
         let (Keys(keys), chosen) = (&self.keys, self.by_combination(chosen));
         let levels =
             |at| Vec::from_iter(keys.iter().enumerate().map(|(key, it)| it.levels[self.keys.level(at, key)].clone()));
@@ -202,7 +241,7 @@ impl Grid {
         let whole = Vec::from_iter(keys.iter().map(|key| union(&key.levels)));
         let condition = |sets: Vec<Ranges>| {
             let narrowed = (0..keys.len()).filter(|&key| sets[key] != whole[key]);
-            source.condition(&Filter::All(narrowed.map(|key| keys[key].subject.among(&sets[key])).collect()))
+            narrowed.map(|key| keys[key].subject.among(&sets[key])).collect()
         };
         blocks.into_iter().map(condition).collect()
     }

@@ -217,6 +217,17 @@ impl Keys {
         combination / self.stride(key + 1) % self.0[key].levels.len()
     }
 
+    /// The key that is about a number.
+    pub fn about(&self, of: &Expr) -> Option<usize> {
+        self.0.iter().position(|key| matches!(&key.subject, Subject::Number(own) if own == of))
+    }
+
+    /// That number in a combination, if its level has only one value.
+    pub fn only_value(&self, combination: usize, key: usize) -> Option<i128> {
+        let [start, end] = *self.0[key].levels[self.level(combination, key)].flips() else { return None };
+        (end - start == 1).then(|| i128::from(start) - i128::from(Ranges::position(0)))
+    }
+
     /// The combinations in which a row can meet a filter. If the keys were made for it, all their rows do.
     pub fn meeting(&self, filter: &Filter) -> FixedBitSet {
         let mut found = FixedBitSet::with_capacity(self.combinations());

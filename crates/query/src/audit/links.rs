@@ -1,48 +1,219 @@
-//! With an intercept for each driver, only those who have trips at two levels of a factor tell the levels apart. If just one has, the
-//! coefficient is that driver's own gap. So any two levels that a driver has must be joined by *links* that have enough drivers each.
-//! Likewise a slope comes only from the drivers within whom its number varies, so that is a link too.
+//! Driver effects, and errors that are clustered by driver, publish sums over each two trips of one driver. A driver adds to the product
+//! of two levels' columns only by having both levels, so that sum may be one driver's though each level has many.
+//!
+//! So trips are sorted into [kinds], and a *link* is two kinds, or one kind twice. A driver has it by two such trips. A combination of
+//! the published sums is a quadratic form, which rests on the drivers of every link on which it is not zero. A link is *joined* if any
+//! form that is zero on the links with enough drivers is zero on it too. The fit is refused if anybody has a link that is not.
+//!
+//! `journal/figures-over-drivers.md` has the argument, and the options.
 
-use crate::{Expr, Filter, Regression};
+mod echelon;
+mod kinds;
 
-/// The links of a regression with driver effects.
+use std::collections::HashSet;
+
+use ledgerline_sharing::{Digest, Field, Fp, vector};
+
+use self::echelon::Echelon;
+use self::kinds::{Dice, Kind};
+use super::Grid;
+use super::keys::grouped;
+use crate::guard::MAX_TESTS;
+use crate::{Expr, Filter, Regression, StandardErrors};
+
+/// Each costs up to three products a trip. The links of any further ones must be joined by those of the first.
+const MOST_KINDS: usize = 128;
+/// Elimination is cubic in the sums. With more of them, no link joins another.
+const MOST_SUMS: usize = 1536;
+
+/// A regression, and whether it runs on each atom of some grid.
+pub(super) type Fitted<'a> = (&'a Regression, &'a [bool]);
+
+/// The links of a regression, beside those of its study that have been published.
 pub struct Links {
-    /// All the trips, twice over, and then each level of each factor. The first link is thus that of having two trips at all.
-    pub levels: Vec<Filter>,
-    /// The two levels of each of the first links.
-    pub pairs: Vec<[usize; 2]>,
-    /// The number of each of the rest. A driver has it by two trips that differ in that.
+    /// The trips that any of them runs on.
+    pub filter: Filter,
+    /// Of those, the trips of each kind that is tested. The links come in the order of [`in_triangle`](crate::in_triangle).
+    pub trips: Vec<Filter>,
+    /// A driver counts in a link by two new trips on which this is above zero.
+    pub weight: Expr,
+    /// With driver effects, each of these must vary within enough drivers, or none.
     pub numbers: Vec<Expr>,
+    kinds: Vec<Kind>,
+    /// How many columns each regression has.
+    widths: Vec<usize>,
+    /// Whether two trips add the square of their difference, and not their product.
+    is_within: bool,
+    dice: Dice,
 }
 
 impl Regression {
-    /// `None` unless it is audited, and has driver effects.
-    pub fn links(&self) -> Option<Links> {
-        (self.absorbs_drivers && self.audit.is_some()).then_some(())?;
-        let (mut levels, mut pairs) = (vec![Filter::EVERYTHING; 2], vec![[0, 1]]);
-        for factor in 0..self.factors() {
-            let first = levels.len();
-            levels.extend(self.factor(factor).levels.iter().map(|level| level.rows.clone()));
-            pairs.extend((first..levels.len()).flat_map(|later| (first..later).map(move |earlier| [earlier, later])));
-        }
-        let numbers = self.unshifted().take(self.shifts.len() - self.rests.len()).cloned().collect();
-        Some(Links { levels, pairs, numbers })
+    /// Whether it has links, which its audit must test before anything is summed.
+    pub fn has_links(&self) -> bool {
+        self.audit.is_some() && self.pairs_trips()
+    }
+
+    pub(crate) fn pairs_trips(&self) -> bool {
+        self.absorbs_drivers || self.errors == StandardErrors::Cluster
     }
 }
 
 impl Links {
-    /// How many there are.
-    pub fn count(&self) -> usize {
-        self.pairs.len() + self.numbers.len()
+    /// What analysts and reviewers are told.
+    pub(crate) const RULE: &str = "Publishes whether enough drivers have two trips, and trips at both of each two levels. Refuses if \
+        only a few have both, as is likely of two cities: `| city` needs nobody to work in two, and nor do hc1 errors.";
+
+    /// Only a lone fit may have driver effects.
+    pub(super) fn new(grid: &Grid, fits: &[Fitted], (filter, weight): (Filter, Expr), seed: Digest) -> Self {
+        let (dice, within) = (Dice::new(seed), fits.iter().map(|fit| fit.0).find(|it| it.absorbs_drivers));
+        let (mut kinds, widths) = kinds::of(grid, fits, dice);
+        if kinds.len() > MOST_KINDS {
+            // Those that span the rest go first.
+            let mut span = Echelon::new(1 + widths.iter().sum::<usize>());
+            let mut is_new = |kind: &Kind| span.insert([kind.columns(dice, 0), vec![Fp::ONE]].concat());
+            let (first, rest): (Vec<_>, Vec<_>) = kinds.into_iter().partition(|kind| is_new(kind));
+            kinds = first.into_iter().chain(rest).collect();
+        }
+        let trips = match &kinds[..] {
+            [] | [_] => vec![Filter::EVERYTHING],
+            _ => kinds.iter().take(MOST_KINDS).map(|kind| kind.trips(grid)).collect(),
+        };
+        let numbers = within.iter().flat_map(|it| it.unshifted().take(it.shifts.len() - it.rests.len()));
+        Self {
+            filter,
+            trips,
+            weight,
+            numbers: numbers.cloned().collect(),
+            kinds,
+            widths,
+            is_within: within.is_some(),
+            dice,
+        }
     }
 
-    /// Those that no driver may have, given which have enough.
-    pub fn unjoined(&self, fat: &[bool]) -> Vec<usize> {
-        let mut sets = Vec::from_iter(0..self.levels.len());
-        for (pair, _) in self.pairs.iter().zip(fat).filter(|(_, is_fat)| **is_fat) {
-            let [kept, joined] = pair.map(|level| sets[level]);
-            sets.iter_mut().filter(|set| **set == joined).for_each(|set| *set = kept);
+    /// Begins to find which are joined.
+    pub fn joiner(&self) -> Joiner<'_> {
+        let tested = self.trips.len().min(self.kinds.len());
+        let pairs = (0..tested).flat_map(|first| (first..tested).map(move |second| [first, second]));
+        let sums = self.widths.iter().map(|width| width * (width + 1) / 2).sum();
+        let mut joiner = Joiner {
+            links: self,
+            sums,
+            span: Echelon::new(sums),
+            unjoined: pairs.enumerate().collect(),
+            due: Vec::new(),
+            tested: HashSet::new(),
+            draws: 0,
+        };
+        joiner.regroup();
+        joiner
+    }
+
+    /// What two trips of one driver add to each sum, given their columns.
+    fn added(&self, first: &[Fp], second: &[Fp]) -> Vec<Fp> {
+        if self.is_within {
+            let difference = Vec::from_iter(first.iter().zip(second).map(|(a, b)| *a - *b));
+            self.products(&difference, &difference)
+        } else {
+            self.products(first, second)
         }
-        let is_joined = |link: usize| self.pairs.get(link).map_or(fat[link], |&[a, b]| sets[a] == sets[b]);
-        (0..self.count()).filter(|&link| !is_joined(link)).collect()
+    }
+
+    /// No sum has columns of two regressions. Their residuals are taken to be the same, as they may be.
+    fn products<'a>(&self, mut first: &'a [Fp], mut second: &'a [Fp]) -> Vec<Fp> {
+        let mut products = Vec::new();
+        for &width in &self.widths {
+            let [a, b] = [&mut first, &mut second].map(|all| all.split_off(..width).expect("each has all columns"));
+            products.extend((0..width).flat_map(|i| (i..width).map(move |j| a[i] * b[j] + a[j] * b[i])));
+        }
+        products
+    }
+}
+
+/// A link's number, and its two kinds.
+type Link = (usize, [usize; 2]);
+
+/// Whoever drives it answers each list of tests that is [due](Self::due), until none is.
+///
+/// Links on which the forms that are left are all in proportion are tested together, since any such form rests on all their drivers.
+/// So beside the weekday, two platforms need enough drivers over all days, and not on each.
+pub struct Joiner<'a> {
+    links: &'a Links,
+    sums: usize,
+    /// What the links with enough drivers add.
+    span: Echelon,
+    unjoined: Vec<Link>,
+    due: Vec<Vec<Link>>,
+    tested: HashSet<Vec<Link>>,
+    /// How many sets of made-up amounts have been used.
+    draws: u64,
+}
+
+impl Joiner<'_> {
+    /// The sets of links that must next be tested for enough drivers. `None` once it is over.
+    pub fn due(&self) -> Option<Vec<Vec<usize>>> {
+        let numbers = |links: &Vec<Link>| links.iter().map(|link| link.0).collect();
+        (!self.due.is_empty()).then(|| self.due.iter().map(numbers).collect())
+    }
+
+    /// Takes whether each of those has enough.
+    pub fn take(&mut self, enough: &[bool]) {
+        let mut joined = HashSet::new();
+        for (links, &is_fat) in std::mem::take(&mut self.due).into_iter().zip(enough) {
+            if is_fat {
+                joined.extend(links.iter().copied());
+                while self.sums <= MOST_SUMS && self.widen(links[0].1) {}
+            }
+            self.tested.insert(links);
+        }
+        self.unjoined.retain(|link| !joined.contains(link));
+        self.regroup();
+    }
+
+    /// The links that nobody may have. `None` if they are not all among those that are tested.
+    pub fn unjoined(mut self) -> Option<Vec<usize>> {
+        let is_whole = self.links.kinds.len() <= MOST_KINDS || self.joins_all();
+        is_whole.then(|| self.unjoined.iter().map(|link| link.0).collect())
+    }
+
+    fn draw(&mut self) -> u64 {
+        self.draws += 1;
+        self.draws
+    }
+
+    /// Adds two made-up trips to the span. Once those add nothing to it, no others of their kinds would.
+    fn widen(&mut self, kinds: [usize; 2]) -> bool {
+        let links = self.links;
+        let [first, second] = kinds.map(|kind| links.kinds[kind].columns(links.dice, self.draw()));
+        self.span.insert(links.added(&first, &second))
+    }
+
+    /// A random one of the forms that are zero on every link with enough drivers.
+    fn form(&mut self) -> Vec<Fp> {
+        let (draw, dice) = (self.draw(), self.links.dice);
+        self.span.orthogonal(|at| dice.throw("form", [draw, at as u64]))
+    }
+
+    fn regroup(&mut self) {
+        let (links, forms) = (self.links, [self.form(), self.form()]);
+        let tested = &links.kinds[..links.trips.len().min(links.kinds.len())];
+        let trips =
+            [self.draw(), self.draw()].map(|draw| Vec::from_iter(tested.iter().map(|it| it.columns(links.dice, draw))));
+        let ratio = |[first, second]: [usize; 2]| {
+            let added = links.added(&trips[0][first], &trips[1][second]);
+            Some((vector::dot(&forms[0], &added) * vector::dot(&forms[1], &added).inverse()?).value())
+        };
+        let labelled = |link @ (_, [a, b]): Link| Some((ratio([a, b])?.min(ratio([b, a])?), link));
+        let labelled = Vec::from_iter(self.unjoined.iter().copied().filter_map(labelled));
+        self.unjoined = labelled.iter().map(|(_, link)| *link).collect();
+        let untested = grouped(labelled).into_iter().filter(|links| !self.tested.contains(links));
+        self.due = untested.take(MAX_TESTS - self.tested.len()).collect();
+    }
+
+    /// Whether the forms that are left are zero on any two trips.
+    fn joins_all(&mut self) -> bool {
+        let (links, form) = (self.links, self.form());
+        let mixed = [self.draw(), self.draw()].map(|draw| kinds::mean(links.kinds.iter(), links.dice, draw));
+        vector::dot(&form, &links.added(&mixed[0], &mixed[1])) == Fp::ZERO
     }
 }

@@ -8,7 +8,7 @@ use super::Grid;
 use super::figure::{Figure, Values, is_of_calendar, spelt_out};
 use super::keys::{GridKey, Keys, Source, Subject, numbered};
 use crate::budget::spend;
-use crate::{Attribute, Expr, Filter, Key, LOG_FRACTION_BITS, Op, Ranges, Regression, Scale, Schema};
+use crate::{Attribute, Expr, Filter, Key, LOG_FRACTION_BITS, Op, Regression, Scale, Schema};
 
 /// What is known of the trips that a regression has left out. A thin cell looks like an empty one, so either counts.
 pub(crate) struct Omission<'a> {
@@ -168,14 +168,9 @@ impl Probes<'_> {
     /// Where a number is a key, and a level of that has one value, it has that value.
     fn pin(&self, of: &Expr, values: &mut [f64]) {
         let keys = self.grid.keys();
-        let is_own = |key: &GridKey| matches!(&key.subject, Subject::Number(own) if own == of);
-        let Some(key) = keys.0.iter().position(is_own) else { return };
+        let Some(key) = keys.about(of) else { return };
         for (cell, value) in self.cells.iter().zip(values) {
-            if let [start, end] = *keys.0[key].levels[keys.level(cell.combination, key)].flips()
-                && end - start == 1
-            {
-                *value = (i128::from(start) - i128::from(Ranges::position(0))) as f64;
-            }
+            *value = keys.only_value(cell.combination, key).map_or(*value, |only| only as f64);
         }
     }
 }

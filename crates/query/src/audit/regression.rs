@@ -2,10 +2,14 @@
 //! the ones that pass are the fat ones.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use ledgerline_sharing::Digest;
 
 use super::Grid;
 use super::figure::{Figure, Values};
 use super::keys::{GridKey, Source, union};
+use super::links::{Fitted, Links};
 use crate::regression::Wording;
 use crate::{Attribute, Expr, Filter, Ranges, Refusal, Regression, Schema, Thin, Value};
 
@@ -17,6 +21,18 @@ pub struct RegressionAudit {
     /// A driver counts in an atom by the trips on which this is above zero.
     pub weight: Expr,
     schema: Schema,
+    /// If its errors are clustered by driver, and a study's audit has chosen its trips.
+    clustered: Option<Clustered>,
+}
+
+/// One of a study's regressions whose errors are clustered by driver, and those before it that have been published.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Clustered {
+    /// The study's.
+    pub(super) grid: Grid,
+    pub(super) weight: Expr,
+    /// Each with the atoms that it runs on.
+    pub(super) fits: Vec<(Arc<Regression>, Vec<bool>)>,
 }
 
 impl RegressionAudit {
@@ -26,14 +42,29 @@ impl RegressionAudit {
         let (figure, reads_distance) = regression.figure(&values, true)?;
         let weight = if reads_distance { Attribute::Distance.expr() } else { Expr::ONE };
         let grid = Grid::new(Source { schema, subquery: None }, &regression.filter, &[figure])?;
-        Ok(Self { grid, weight, schema: schema.clone() })
+        Ok(Self { grid, weight, schema: schema.clone(), clustered: None })
     }
 
     /// That of a regression whose trips a study's audit has chosen. It has one atom, which is known to be fat.
-    pub(crate) fn decided(schema: &Schema) -> Result<Self, Refusal> {
+    pub(crate) fn decided(schema: &Schema, clustered: Option<Clustered>) -> Result<Self, Refusal> {
         let all = Filter::EVERYTHING;
         let grid = Grid::new(Source { schema, subquery: None }, &all, &[Figure::of(&all)])?;
-        Ok(Self { grid, weight: Expr::ONE, schema: schema.clone() })
+        Ok(Self { grid, weight: Expr::ONE, schema: schema.clone(), clustered })
+    }
+
+    /// Those of its regression, given which atoms are fat. `seed` must not have been known when that was asked.
+    pub fn links(&self, regression: &Regression, fat: &[bool], seed: Digest) -> Links {
+        let Some(Clustered { grid, weight, fits }) = &self.clustered else {
+            let trips = (regression.filter.clone(), self.weight.clone());
+            return Links::new(&self.grid, &[(regression, &self.passing(fat))], trips, seed);
+        };
+        let fits = Vec::from_iter(fits.iter().map(|(regression, atoms)| (&**regression, &atoms[..])));
+        let own = |(regression, atoms): &Fitted| Filter::all([regression.filter.clone(), grid.trips(atoms)]);
+        let filter = match fits.len() {
+            1 => regression.filter.clone(),
+            _ => Filter::any(fits.iter().map(own)).without_held_out(),
+        };
+        Links::new(grid, &fits, (filter, weight.clone()), seed)
     }
 
     /// Whether each atom passes, given which are fat.

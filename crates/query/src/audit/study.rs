@@ -19,12 +19,13 @@ pub(crate) use self::words::Glossary;
 use super::amounts::{self, Use, Verdict};
 use super::figure::{Figure, Values, spelt_out};
 use super::keys::{Source, Subject, conditions, grouped};
+use super::regression::Clustered;
 use super::span::Cell;
 use super::table::Kinds;
 use super::{Grid, aiming, clusters, forms};
 use crate::filter::conjuncts;
 use crate::linear::Linear;
-use crate::{Analysis, Attribute, Expr, Filter, Refusal, Schema, Table};
+use crate::{Analysis, Attribute, Expr, Filter, Refusal, Regression, Schema, Table};
 
 /// What passes or fails as a whole: a table's figure in one of its groups, or one cell of a regression.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -63,8 +64,8 @@ enum Shape {
 pub(crate) enum Decision {
     /// For each group of a table, each figure's verdict; and the totals that those speak of.
     Figures(Vec<Vec<Verdict>>, Vec<Expr>),
-    /// Those that a regression may run on; and the same as conditions in SQL, unless it is all of them.
-    Trips(Filter, Vec<String>),
+    /// Those that a regression may run on; the same as conditions in SQL, unless it is all of them; and what its links are made of.
+    Trips(Filter, Vec<String>, Option<Box<Clustered>>),
     /// Nothing: its rows are drivers, and it has an audit of its own.
     Apart,
 }
@@ -86,6 +87,8 @@ pub struct StudyAudit {
     turns: Vec<Turn>,
     /// All its questions', each as if its question had no `WHERE`.
     figures: Vec<Figure>,
+    /// Those of its questions whose errors are clustered by driver, by their numbers.
+    clustered: Vec<(usize, Arc<Regression>)>,
     /// How many questions the study's first file has.
     first: usize,
     /// In a revision, what has passed of the earlier files' questions. They come first, and have no turns.
@@ -113,7 +116,10 @@ impl StudyAudit {
         for (question, (analysis, selection)) in analyses.iter_mut().zip(&selections).enumerate() {
             let Some(selection) = selection else { continue };
             let own = match &mut **analysis {
-                Analysis::Table(table) => Arc::make_mut(table).figures(&values, true)?,
+                Analysis::Table(table) => {
+                    let own = table.own_figures(&values)?;
+                    Arc::make_mut(table).test_by(own, true)?
+                }
                 Analysis::Regression(regression) => {
                     let (figure, reads_distance) = regression.figure(&values[0], may_weigh)?;
                     weight = if reads_distance { Attribute::Distance.expr() } else { weight };
@@ -167,7 +173,13 @@ impl StudyAudit {
         let (amounts, uses) = amounts::find(&values[0], &grid, &figures, is_of_table);
         let figures = figures.into_iter().zip(own_rows).map(|(figure, rows)| Figure { rows, ..figure }).collect();
         let (schema, earlier) = (schema.clone(), Vec::new());
-        let mut audit = Self { grid, counted, weight, amounts, uses, schema, shapes, turns, figures, first, earlier };
+        let clustered = asked.into_iter().enumerate().filter_map(|(question, analysis)| match analysis {
+            Analysis::Regression(it) if it.pairs_trips() => Some((question, it)),
+            _ => None,
+        });
+        let clustered = clustered.collect();
+        let mut audit =
+            Self { grid, counted, weight, amounts, uses, schema, shapes, turns, figures, clustered, first, earlier };
         past.map_or(Ok(()), |past| past.continue_in(&mut audit))?;
         Ok(audit)
     }
@@ -189,6 +201,8 @@ impl StudyAudit {
     }
 
     /// Goes through all of it. There is a decision for each question but those of earlier files.
+    ///
+    /// After its tests, `is_fat` is asked of no trips once for each regression with links, in order, and says whether that was refused.
     pub(crate) fn decide(
         &self,
         mut is_fat: impl FnMut(&[usize]) -> bool,
@@ -197,7 +211,7 @@ impl StudyAudit {
         while let Some(due) = auditor.due() {
             auditor.take(&Vec::from_iter(due.iter().map(|combinations| is_fat(combinations))));
         }
-        (auditor.decisions(), auditor)
+        (auditor.decisions(|| is_fat(&[])), auditor)
     }
 
     fn source(&self) -> Source<'_> {

@@ -184,10 +184,12 @@ impl Table {
         let totals = self.subquery.as_ref().map_or(&[][..], |subquery| &subquery.sums);
         let mut table = self.clone();
         let values = [false, true].map(|ranked| Values { all: self.values(ranked), totals });
-        let figures = table.figures(&values, false)?;
+        let mut own = self.own_figures(&values)?;
+        table.subquery.iter_mut().try_for_each(|subquery| super::totals::mark(schema, subquery, &values, &mut own))?;
+        let figures = table.test_by(own, false)?;
         if !figures.is_empty() {
-            table.audit =
-                Some(TableAudit::new(Source { schema, subquery: self.subquery.as_ref() }, self, &values[0], figures)?);
+            let source = Source { schema, subquery: table.subquery.as_ref() };
+            table.audit = Some(TableAudit::new(source, self, &values[0], figures)?);
         }
         Ok(table)
     }
@@ -197,17 +199,11 @@ impl Table {
         self.measures.iter().filter(|it| is_quantile(it) == ranked).flat_map(values).collect()
     }
 
-    /// Gives its figures, and makes their verdicts its tests. `kinds_apart` keeps any from standing for both a sum and a quantile.
-    pub(super) fn figures(
-        &mut self,
-        [summed, ranked]: &[Values; 2],
-        kinds_apart: bool,
-    ) -> Result<Vec<(Kinds, Figure)>, Refusal> {
+    /// Each of its measures that is no test, with the figure that must pass for it, if any.
+    pub(super) fn own_figures(&self, [summed, ranked]: &[Values; 2]) -> Result<Vec<(Measure, Vec<Figure>)>, Refusal> {
         let products = self.measures.iter().filter(|measure| matches!(measure, Measure::Products(_)));
         let factors = Vec::from_iter(products.flat_map(values));
-        let mut figures = Vec::<(Kinds, Figure)>::new();
-        let mut measures = Vec::new();
-        for measure in self.measures.iter().filter(|measure| !measure.is_a_test()) {
+        let with_figure = |measure: &Measure| {
             let figure = match measure {
                 // Or the log would have part of a variance that is withheld.
                 Measure::Sum(of) if factors.contains(&of) => Some(summed.products(values(measure))?),
@@ -217,15 +213,31 @@ impl Table {
                 Measure::Drivers(rows) => Some(Figure::of(rows)),
                 Measure::Derived(_) | Measure::Enough(_) | Measure::Tails(_) | Measure::Audit(_) => None,
             };
-            let test = figure.map(|figure| {
-                let kind = usize::from(is_quantile(measure));
+            Ok((measure.clone(), Vec::from_iter(figure)))
+        };
+        self.measures.iter().filter(|measure| !measure.is_a_test()).map(with_figure).collect()
+    }
+
+    /// Gives each of those figures once, and makes their verdicts its tests. `kinds_apart` keeps any from standing for both a sum and a quantile.
+    pub(super) fn test_by(
+        &mut self,
+        own: Vec<(Measure, Vec<Figure>)>,
+        kinds_apart: bool,
+    ) -> Result<Vec<(Kinds, Figure)>, Refusal> {
+        let mut figures = Vec::<(Kinds, Figure)>::new();
+        let mut measures = Vec::new();
+        for (measure, own) in own {
+            let tests = own.into_iter().map(|mut figure| {
+                figure.totals.clear();
+                let kind = usize::from(is_quantile(&measure));
                 let is_same = |(kinds, earlier): &(Kinds, Figure)| (kinds[kind] || !kinds_apart) && *earlier == figure;
                 let at = figures.iter().position(is_same).unwrap_or(figures.len());
                 figures.extend((at == figures.len()).then_some(([false; 2], figure)));
                 figures[at].0[kind] = true;
                 Measure::Audit(at)
             });
-            measures.push((measure.clone(), test));
+            let tests = tests.collect();
+            measures.push((measure, tests));
         }
         let conditions = figures.iter().map(|(kinds, it)| (kinds_apart && kinds[1], &it.rows, &it.cuts, &it.marks));
         let tests = self.grouping.cells() * HashSet::<_>::from_iter(conditions).len();

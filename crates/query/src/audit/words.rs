@@ -58,6 +58,13 @@ impl Source<'_> {
     }
 
     fn among(self, subject: &Subject, set: &Ranges) -> String {
+        if let Subject::Number(of) = subject
+            && let Some(rows) = indicated(of)
+            && let [holds, fails] = [1, 0].map(|value| set.contains(Ranges::position(value)))
+            && holds != fails
+        {
+            return if holds { self.condition(rows) } else { format!("NOT ({})", self.condition(rows)) };
+        }
         let name = self.subject(subject);
         if let Some(labels) = self.labels(subject) {
             let held = Vec::from_iter(labels.into_iter().zip(0..).filter(|it| set.contains(it.1)).map(|it| it.0));
@@ -83,6 +90,14 @@ impl Source<'_> {
         any(set.combine(&values, |a, b| a && b).flips().chunks(2).map(stretch).chain(null).collect())
     }
 
+    fn total(self, of: &Expr) -> String {
+        match indicated(of) {
+            Some(rows) => format!("count_if({})", self.condition(rows)),
+            None if *of == Expr::ONE => "count(*)".into(),
+            None => format!("sum({})", self.number(of)),
+        }
+    }
+
     fn number(self, of: &Expr) -> String {
         crate::budget::spend(16);
         match of {
@@ -94,9 +109,7 @@ impl Source<'_> {
             Expr::Column(Attribute::Weekday, _) => "dayofweek(started_at)".into(),
             Expr::Column(Attribute::Second, _) => "(60 * minute(started_at) + second(started_at))".into(),
             Expr::Column(amount, _) => amount.column().into(),
-            Expr::Total(sum, _) => {
-                self.subquery.iter().map(|it| format!("sum({})", self.number(&it.sums[*sum]))).collect()
-            }
+            Expr::Total(sum, _) => self.subquery.iter().map(|it| self.total(&it.sums[*sum])).collect(),
             Expr::Binary(op, sides) => {
                 let sign = match op {
                     Op::Add => "+",
@@ -128,6 +141,13 @@ impl Subject {
             Self::Number(_) => (i128::from(position) - i128::from(Ranges::position(0))).to_string(),
         }
     }
+}
+
+/// The rows on which a number is 1, if it is 0 on the others.
+fn indicated(of: &Expr) -> Option<&Filter> {
+    let Expr::Case(arms) = of else { return None };
+    let [(rows, first), (_, second)] = &arms[..] else { return None };
+    ([first, second].map(Expr::as_integer) == [Some(1), Some(0)]).then_some(rows)
 }
 
 fn all(conditions: Vec<String>) -> String {

@@ -8,6 +8,7 @@ use super::{Analysis, Finishing, MAX_TEXT_BYTES, Plan, STACK};
 use crate::audit::{Decision, Glossary, Kept};
 use crate::budget::{FOR_A_STUDY, metered};
 use crate::disclosure::classify;
+use crate::guard::MAX_TESTS;
 use crate::lower::Counts;
 use crate::regression::Wording;
 use crate::{
@@ -64,6 +65,11 @@ impl Course {
         }
     }
 
+    /// Whether it is a regression whose [links](crate::Links) are to be tested.
+    pub fn has_links(&self) -> bool {
+        matches!(self, Self::Run { plan, .. } if matches!(&plan.analysis, Analysis::Regression(it) if it.has_links()))
+    }
+
     /// No fewer bytes than the log must hold of it at any time.
     pub fn most_bytes(&self) -> usize {
         const A_VALUE: usize = 1 + size_of::<i128>();
@@ -88,7 +94,8 @@ impl Course {
             Analysis::Regression(it) => {
                 let by_cell: usize = it.groupings.iter().map(|own| own.cells() * (1 + it.summed_by(own))).sum();
                 let has_later = it.errors != StandardErrors::Classical || it.between().is_some();
-                let tests = it.audit.as_ref().map_or(0, |audit| audit.grid.atoms().len());
+                let links = usize::from(it.has_links()) * (MAX_TESTS + it.numbers.len() + 2);
+                let tests = it.audit.as_ref().map_or(0, |audit| audit.grid.atoms().len()) + links;
                 let by_city = it.clusters.map_or(0, |factor| it.factor(factor).levels.len() * 2 * it.most_columns());
                 tests + A_VALUE * (by_cell + it.numbers.len().pow(2) + by_city.max(LATER_SUMS * usize::from(has_later)))
             }
@@ -143,14 +150,20 @@ impl Plan {
         (read(asked)? == read(now)?).then_some(()).ok_or(Refusal::CityAdded)
     }
 
-    fn finish_in_study(&self, QuestionOutputs { outputs, cells }: &QuestionOutputs) -> Result<Answer, Refusal> {
-        match (&self.analysis, outputs) {
-            (Analysis::Regression(regression), Outputs::CrossProducts(sums)) if !cells.is_empty() => {
-                let fit = self.fit(regression, (sums, false), Some(Kept::Untold))?;
-                Ok(Answer::Fit(Fit { cells: self.wording.within(cells), ..fit }))
-            }
-            _ => self.finish(outputs),
-        }
+    fn finish_in_study(&self, own: &QuestionOutputs, is_audited: bool) -> Result<Answer, Refusal> {
+        let (QuestionOutputs { outputs, cells }, Analysis::Regression(regression), true) =
+            (own, &self.analysis, is_audited)
+        else {
+            return self.finish(&own.outputs);
+        };
+        let sums = match outputs {
+            Outputs::CrossProducts(sums) => sums,
+            Outputs::AuditedSums { sums, .. } => sums.as_ref().ok_or(Refusal::TooFewInBoth)?,
+            _ => return Err(Refusal::ForeignOutputs),
+        };
+        let fit = self.fit(regression, (sums, false), (!cells.is_empty()).then_some(Kept::Untold))?;
+        let cells = if cells.is_empty() { Vec::new() } else { self.wording.within(cells) };
+        Ok(Answer::Fit(Fit { cells, ..fit }))
     }
 
     fn with(&self, analysis: Analysis) -> Self {
@@ -296,7 +309,7 @@ impl Study {
         for ((name, plan), own) in self.names.iter().zip(&self.plans).zip(&outputs.questions) {
             let answer = match own {
                 Err(reason) => Err(reason.clone()),
-                Ok(own) => match (Plan { finishing, ..plan.clone() }).finish_in_study(own) {
+                Ok(own) => match (Plan { finishing, ..plan.clone() }).finish_in_study(own, outputs.fat.is_some()) {
                     // That is the caller's budget, and says nothing of the question.
                     Err(Refusal::TooIntricate) => return Err(Refusal::TooIntricate),
                     answer => answer.map_err(|why| why.to_string()),
@@ -380,9 +393,9 @@ fn course(schema: &Schema, plan: &Plan, decision: Result<Decision, Refusal>) -> 
             let subquery = Some(crate::Subquery { filter: subquery.filter.without_held_out(), ..subquery.clone() });
             (Analysis::Table(Table { subquery, ..Table::clone(table) }.into()), Vec::new())
         }
-        (Analysis::Regression(regression), Decision::Trips(trips, cells)) => {
+        (Analysis::Regression(regression), Decision::Trips(trips, cells, clustered)) => {
             let filter = Filter::all([regression.filter.without_held_out(), trips]);
-            let audit = Some(Arc::new(RegressionAudit::decided(schema)?));
+            let audit = Some(Arc::new(RegressionAudit::decided(schema, clustered.map(|it| *it))?));
             let narrowed = Regression { filter, audit, drops_thin: false, ..Regression::clone(regression) };
             (Analysis::Regression(narrowed.into()), cells)
         }

@@ -12,6 +12,7 @@ use std::ops::Range;
 use super::merged::Merged;
 use super::revision::{Assumed, Past};
 use super::{Claim, Decision, Shape, StudyAudit, Turn};
+use crate::audit::regression::Clustered;
 use crate::audit::span::{Cell, Span};
 use crate::budget::{FOR_A_STUDY, metered, taken};
 use crate::guard::MAX_TESTS;
@@ -39,6 +40,8 @@ pub struct Auditor<'a> {
     unfinished: HashSet<usize>,
     /// The questions that have a claim which could have been shown alone.
     showable: HashSet<usize>,
+    /// The regressions with links that have been published.
+    linked: Vec<usize>,
     tests_left: usize,
     steps_left: u64,
 }
@@ -64,6 +67,7 @@ impl<'a> Auditor<'a> {
             passed: Vec::from_iter((0..audit.shapes.len()).map(assumed)),
             unfinished: HashSet::new(),
             showable: HashSet::new(),
+            linked: (0..audit.earlier.len()).filter(|&question| audit.earlier[question].is_linked).collect(),
             tests_left: MOST_TESTS,
             steps_left: FOR_A_STUDY,
         };
@@ -192,15 +196,20 @@ impl<'a> Auditor<'a> {
         best.1
     }
 
-    pub(super) fn decisions(&mut self) -> Vec<Result<Decision, Refusal>> {
+    /// `was_refused` says that of each regression with links in turn.
+    pub(super) fn decisions(&mut self, mut was_refused: impl FnMut() -> bool) -> Vec<Result<Decision, Refusal>> {
         self.outcomes.push(std::mem::take(&mut self.passed));
+        let audit = self.audit;
         let decision = |(question, shape): (usize, &Shape)| match *shape {
             _ if self.unfinished.contains(&question) => Err(Refusal::TooIntricate),
             Shape::Apart => Ok(Decision::Apart),
             Shape::Table { groups, first, figures } => Ok(self.figures(question, groups, first..first + figures)),
-            Shape::Regression { .. } => self.trips(question),
+            Shape::Regression { .. } => self.trips(question).inspect(|decision| {
+                let has_links = matches!(decision, Decision::Trips(.., Some(_)));
+                self.linked.extend((has_links && !was_refused()).then_some(question));
+            }),
         };
-        self.audit.shapes.iter().enumerate().skip(self.audit.earlier.len()).map(decision).collect()
+        audit.shapes.iter().enumerate().skip(audit.earlier.len()).map(decision).collect()
     }
 
     /// What it leaves to a revision, once it has given its decisions.
@@ -221,12 +230,12 @@ impl<'a> Auditor<'a> {
             let failed = HashSet::<_>::from_iter(failed.drain(..).map(|(_, place)| place));
             claims.retain(|(place, _)| !failed.contains(place));
         }
-        Assumed { claims, failed }
+        Assumed { claims, failed, is_linked: self.linked.contains(&question) }
     }
 
     fn figures(&self, question: usize, groups: usize, figures: Range<usize>) -> Decision {
         let mut verdicts = vec![vec![None; figures.len()]; groups];
-        let Assumed { claims, failed } = self.outcome(question);
+        let Assumed { claims, failed, .. } = self.outcome(question);
         claims.iter().for_each(|&([group, figure], _)| verdicts[group][figure] = Some(Vec::new()));
         let uses = || self.audit.uses.iter().filter(|it| figures.contains(&it.figure));
         for (amount, [group, figure]) in failed {
@@ -239,8 +248,8 @@ impl<'a> Auditor<'a> {
     fn trips(&self, question: usize) -> Result<Decision, Refusal> {
         let StudyAudit { grid, turns, .. } = self.audit;
         let asked = turns.iter().filter(|turn| turn.question == question).flat_map(|turn| atoms(&turn.claims)).count();
-        let mut chosen = vec![false; grid.atoms().len()];
-        match atoms(&self.outcome(question).claims).map(|atom| chosen[atom] = true).count() {
+        let (chosen, clustered) = (self.chosen(question), self.clustered(question).map(Box::new));
+        match chosen.iter().filter(|is_chosen| **is_chosen).count() {
             0 if self.showable.contains(&question) && !self.audit.earlier.is_empty() => Err(Refusal::Study(
                 "too few new drivers set it apart from the study's earlier questions; give it the WHERE of one of those, and fewer keys",
             )),
@@ -251,9 +260,24 @@ impl<'a> Auditor<'a> {
             0 => Err(Refusal::Study(
                 "too few new drivers are in each of its cells; leave a factor or a condition out, or widen its WHERE",
             )),
-            count if count == asked => Ok(Decision::Trips(Filter::EVERYTHING, Vec::new())),
-            _ => Ok(Decision::Trips(grid.trips(&chosen), grid.conditions(self.audit.source(), &chosen))),
+            count if count == asked => Ok(Decision::Trips(Filter::EVERYTHING, Vec::new(), clustered)),
+            _ => Ok(Decision::Trips(grid.trips(&chosen), grid.conditions(self.audit.source(), &chosen), clustered)),
         }
+    }
+
+    /// Whether a regression runs on each atom.
+    fn chosen(&self, question: usize) -> Vec<bool> {
+        let mut chosen = vec![false; self.audit.grid.atoms().len()];
+        atoms(&self.outcome(question).claims).for_each(|atom| chosen[atom] = true);
+        chosen
+    }
+
+    fn clustered(&self, question: usize) -> Option<Clustered> {
+        let StudyAudit { grid, weight, clustered, .. } = self.audit;
+        clustered.iter().find(|(own, _)| *own == question)?;
+        let fits = clustered.iter().filter(|(own, _)| *own == question || self.linked.contains(own));
+        let fits = fits.map(|(own, regression)| (regression.clone(), self.chosen(*own))).collect();
+        Some(Clustered { grid: grid.clone(), weight: weight.clone(), fits })
     }
 }
 

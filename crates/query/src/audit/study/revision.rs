@@ -17,6 +17,8 @@ pub(super) struct Assumed {
     pub claims: Claims,
     /// The places of those that have then failed in some amount's pass, each after that amount.
     pub failed: Vec<(usize, [usize; 2])>,
+    /// Whether it is a regression with links that has been published.
+    pub is_linked: bool,
 }
 
 /// An audit that is over.
@@ -53,7 +55,7 @@ impl Past {
                 Some((next.amounts.iter().position(|it| *it == audit.amounts[amount])?, place))
             };
             let failed = passed.failed.iter().filter_map(renumbered).collect();
-            next.earlier.push(Assumed { claims, failed });
+            next.earlier.push(Assumed { claims, failed, is_linked: passed.is_linked });
         }
         Ok(())
     }

@@ -1,0 +1,90 @@
+//! With reviewers, no product or quotient of drivers' totals rests on a few drivers. Three are enough here.
+
+use crate::audited_tables::{AS_USUAL, Change, ON_LYFT, pool};
+use crate::links::{ON_BOLT, careers};
+use crate::oracle::Trips;
+use crate::queries::rows;
+
+const DRIVERS: &str = "(SELECT count(*) AS n, sum(base_pay_cents) AS pay, sum(duration_s) AS s,
+    sum(base_pay_cents * base_pay_cents) AS squares, count_if(platform = 'uber') AS uber, count_if(platform = 'lyft') AS lyft,
+    sum(if(platform = 'lyft', base_pay_cents, 0)) AS lyft_pay FROM trips WHERE platform <> 'bolt' GROUP BY driver_id)";
+
+/// Whatever is shown must be what is shown without an audit.
+fn is_withheld(trips: &Trips, figures: &str, drivers: &str) -> bool {
+    let sql = format!("SELECT count(*), {figures} FROM {drivers}");
+    let [unreviewed, audited] = [0, 2].map(|reviewers| rows(&pool(trips, reviewers), &sql));
+    assert!(unreviewed.withheld_values.is_empty(), "{sql}");
+    let mut shown = (0..audited.columns.len()).filter(|&at| !audited.withheld_values.contains(&[0, at]));
+    assert!(shown.all(|at| audited.rows[0][at] == unreviewed.rows[0][at]), "{sql}");
+    !audited.withheld_values.is_empty()
+}
+
+#[test]
+fn a_figure_that_mixes_two_kinds_of_trip_needs_enough_drivers_with_both() {
+    for figures in [
+        "sum(uber * lyft_pay)",
+        "avg(uber), avg(lyft_pay), covar_pop(uber, lyft_pay)",
+        "corr(n, lyft_pay)",
+        "var_pop(uber + lyft_pay)",
+        "var_pop(n), var_pop(uber), var_pop(lyft)",
+        "var_pop(pay), var_pop(lyft_pay)",
+        "sum(100 * lyft // n)",
+        "sum(CASE WHEN uber > 0 THEN lyft_pay ELSE 0 END)",
+        "sum(n * n) - sum(lyft * lyft) - sum(uber * uber)",
+        "median(lyft_pay + 1000000 * (lyft - uber))",
+    ] {
+        for drivers in [1, 2, 3] {
+            let both = [AS_USUAL, AS_USUAL, ON_LYFT];
+            let trips = careers(&[(4, &[AS_USUAL; 2]), (4, &[ON_LYFT; 2]), (drivers, &both)]);
+            assert_eq!(is_withheld(&trips, figures, DRIVERS), drivers < 3, "{figures}, {drivers}");
+        }
+    }
+}
+
+#[test]
+fn one_that_is_a_plain_sum_on_drivers_with_one_trip_needs_enough_with_two() {
+    for figures in ["sum(pay), sum(n * pay)", "sum(pay), sum(pay // n)", "sum(squares), var_pop(pay)"] {
+        for drivers in [1, 3] {
+            let trips = careers(&[(5, &[AS_USUAL]), (drivers, &[AS_USUAL; 2])]);
+            assert_eq!(is_withheld(&trips, figures, DRIVERS), drivers < 3, "{figures}, {drivers}");
+        }
+    }
+}
+
+#[test]
+fn so_does_one_that_mixes_two_kinds_with_two_of_each() {
+    for drivers in [1, 3] {
+        let trips = careers(&[(5, &[AS_USUAL, AS_USUAL, ON_LYFT]), (drivers, &[ON_LYFT; 2])]);
+        let figures = "sum(n * lyft_pay) - sum(uber * lyft_pay) - sum(lyft_pay)";
+        assert_eq!(is_withheld(&trips, figures, DRIVERS), drivers < 3);
+    }
+}
+
+#[test]
+fn a_product_of_two_rare_amounts_needs_enough_drivers_with_both() {
+    let drivers =
+        "(SELECT sum(if(platform = 'uber', tip_cents, 0)) AS uber, sum(if(platform = 'uber', 0, tip_cents)) AS others
+        FROM trips GROUP BY driver_id)";
+    let (untipped, untipped_on_bolt): (Change, Change) =
+        (|it| it.tip_cents = 0, |it| (it.tip_cents, it.platform) = (0, "bolt".into()));
+    for both in [1, 3] {
+        let trips = careers(&[
+            (3, &[AS_USUAL, AS_USUAL, untipped_on_bolt, untipped_on_bolt]),
+            (3, &[untipped, untipped, ON_BOLT, ON_BOLT]),
+            (both, &[AS_USUAL, AS_USUAL, ON_BOLT, ON_BOLT]),
+        ]);
+        assert_eq!(is_withheld(&trips, "covar_pop(uber, others)", drivers), both < 3);
+    }
+}
+
+#[test]
+fn figures_that_mix_nothing_need_nobody_with_both() {
+    let trips = careers(&[(4, &[AS_USUAL; 2]), (4, &[ON_LYFT; 2]), (1, &[AS_USUAL, ON_LYFT])]);
+    for figures in
+        ["avg(uber), avg(lyft_pay)", "var_pop(uber), var_pop(lyft)", "corr(n, pay)", "median(3600 * pay // s)"]
+    {
+        assert!(!is_withheld(&trips, figures, DRIVERS), "{figures}");
+    }
+    let with_one_trip = careers(&[(5, &[AS_USUAL])]);
+    assert!(!is_withheld(&with_one_trip, "avg(3600 * pay // s), stddev(3600 * pay // s)", DRIVERS));
+}
