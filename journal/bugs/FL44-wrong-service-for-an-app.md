@@ -19,4 +19,4 @@
 
 **Test.** `crates/trips/tests/notes/services.rs`. A case of `expected.json` had Amazon Flex as a delivery, and now has a parcel. `web/test/earlier-tags.test.ts` shows that it does not count again.
 
-**Left.** Amazon Flex also carries groceries, and nothing in the export shows that. The driver must say so.
+**Left.** Amazon Flex also carries groceries, and nothing in the export shows that. The driver is [now asked](FI2-AS6-UL3-columns-of-exports.md).

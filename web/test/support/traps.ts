@@ -37,7 +37,7 @@ export const TRAPS: Record<string, Trap> = {
     set(diary) {
       asUbersList(diary);
       const [{ trip }, cents] = [anyLine(diary), extra(diary)];
-      diary.write(diary.dice.pick(["cash_tip_usd", "extra_local", "quest_usd"]), (it) =>
+      diary.write(diary.dice.pick(["cash_tip_usd", "extra_fare_local", "quest_usd"]), (it) =>
         it === trip ? dollars(cents) : "0",
       );
       trip!.tip += cents;

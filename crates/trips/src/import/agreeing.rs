@@ -20,6 +20,8 @@ struct States {
     names: HashMap<String, String>,
     /// The codes of those that each usual city's drivers work in.
     cities: HashMap<String, Vec<String>>,
+    /// Their codes again, by the first digit of their ZIP codes.
+    zips: [String; 10],
 }
 
 static STATES: LazyLock<States> = LazyLock::new(|| embedded(include_str!("../../recipes/states.json")));
@@ -30,12 +32,19 @@ pub fn contradicted(table: &Table, recipe: &Recipe, column: &str) -> Option<&'st
         return Some("started_on");
     }
     let is_headed_so = says(column, "us_state");
+    // A name that the file gives may be a namesake's.
+    let has_zips = says(column, "zip") && recipe.column("city").is_some();
     let agrees = |row: &Row| {
         let cell = table.cell(row, column);
+        let own = || STATES.cities.get(usual_name("city", zones::city_in(table, recipe, row)?)?);
+        if has_zips {
+            let zip: usize = cell.split(['-', '.']).next()?.parse().ok()?;
+            let states = STATES.zips.get(zip / 10_000)?;
+            return Some(own()?.iter().any(|it| states.contains(it)));
+        }
         // Elsewhere OK is a word, LA a city and Virginia a customer.
         let state = Some(cell).filter(|it| is_headed_so || it.contains(',')).and_then(state_in)?;
-        let city = usual_name("city", zones::city_in(table, recipe, row)?)?;
-        Some(STATES.cities.get(city)?.contains(state))
+        Some(own()?.contains(state))
     };
     let verdicts = Vec::from_iter(table.rows.iter().filter_map(agrees));
     // A ride may end far away.
@@ -63,7 +72,34 @@ fn contradicts_dates(table: &Table, recipe: &Recipe, column: &str) -> bool {
         let part = Part::of(recipe, column, cell)?;
         Some(!days_of(table, recipe, row)?.any(|day| part.fits(day)))
     };
-    says(column, "calendar") && !is_order_open && table.rows.iter().any(|row| differs(row) == Some(true))
+    says(column, "calendar")
+        && !is_order_open
+        && (table.rows.iter().any(|row| differs(row) == Some(true)) || miscounts(table, recipe, column))
+}
+
+/// Whether the numbers under Day or Week fit none of the ways in which those are numbered.
+fn miscounts(table: &Table, recipe: &Recipe, column: &str) -> bool {
+    let numbered = |row: &Row| {
+        let number: i32 = table.cell(row, column).trim_end_matches(".0").parse().ok()?;
+        Some((number, Vec::from_iter(days_of(table, recipe, row)?)))
+    };
+    let rows = Vec::from_iter(table.rows.iter().filter_map(numbered));
+    let all = |fits: &dyn Fn(i32, NaiveDate) -> bool| {
+        rows.iter().all(|(number, days)| days.iter().any(|&day| fits(*number, day)))
+    };
+    let counts_worked = || rows.iter().any(|it| it.0 <= 1) && rows.windows(2).all(|it| (it[1].0 - it[0].0).abs() <= 1);
+    match words(column).split(' ').next() {
+        Some("day" | "día" | "weekday" | "dow") => {
+            let counts_from = |first: i32| all(&|number, day| (day.num_days_from_ce() - number).rem_euclid(7) == first);
+            !all(&|number, day| day.day() as i32 == number) && !(0..7).any(counts_from) && !counts_worked()
+        }
+        Some("week" | "semana") => {
+            let is_near =
+                |number, day: NaiveDate| matches!((day.iso_week().week() as i32).abs_diff(number), 0 | 1 | 51..);
+            !all(&is_near) && !rows.iter().all(|it| it.0 <= 6) && !counts_worked()
+        }
+        _ => false,
+    }
 }
 
 /// A row's date. After midnight a driver may still count the evening's, and a time with an offset may be dated elsewhere.
@@ -104,7 +140,6 @@ struct Part {
 }
 
 impl Part {
-    /// A number under Day or Week may only count them.
     fn of(recipe: &Recipe, heading: &str, cell: &str) -> Option<Self> {
         let text = words(cell.trim_end_matches(".0"));
         let numbers = Vec::from_iter(text.split(|it: char| !it.is_ascii_digit()).flat_map(str::parse::<u32>));

@@ -149,8 +149,8 @@ impl<'a> Form<'a> {
             lost.chain(form.doubts.iter().map(|it| it.row)).chain(form.samples.iter().map(|it| it.0)),
         );
         let rows = table.rows.iter().filter(|row| spans.is_none() && shown.contains(&row.place.row));
-        let width = |row: &Row| row.cells.width().max(table.header.len());
-        form.cells = rows.map(|row| (row.place.row, (0..width(row)).map(|at| row.cells.get(at)).collect())).collect();
+        let cells = |row: &'a Row| (0..row.cells.width()).map(|at| row.cells.get(at)).collect();
+        form.cells = rows.map(|row| (row.place.row, cells(row))).collect();
         form
     }
 

@@ -152,10 +152,13 @@ impl Line<'_> {
             metres != 0 && above.come_to([pay, tip, bonus, metres, 0], 1)
                 || seconds != 0 && above.come_to([pay, tip, bonus, 0, seconds], 1)
         };
-        // A second order may have no time, and pay what one or two others did.
-        let fewest = if metres != 0 || seconds != 0 { 2 } else { 3 };
+        // A second order may have no time, and pay what some others did. Only more than that makes a total of it.
+        let is_sum = match (metres, seconds) {
+            (0, 0) => self.cell("started_on").is_empty() && above.come_to(figures, 3),
+            _ => above.come_to(figures, 2),
+        };
         self.is_called_total()
-            || above.come_to(figures, fewest) && self.is_undated() && !self.names_anything()
+            || is_sum && self.is_undated() && !self.names_anything()
             || adds_up() && self.row.cells.texts().any(|it| looks(it, "total"))
     }
 

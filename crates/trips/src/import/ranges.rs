@@ -45,10 +45,10 @@ pub fn halves(cell: &str) -> Option<[String; 2]> {
     })
 }
 
-/// Only programs write offsets. They give a date or seconds, or join the sign to the figures alone.
+/// Only programs write offsets. They give a date or seconds, or put one after AM or PM with a sign of its own.
 fn is_offset(cell: &str, [start, end]: &[String; 2]) -> bool {
     let length = time_of_day(start).zip(time_of_day(end)).map(|(start, end)| end - start);
     let is_short = length.is_some_and(|it| (1..=LONGEST_S).contains(&it));
-    let is_signed = cell.contains(" -") && looks(start, "half_day");
+    let is_signed = looks(start, "half_day") && (cell.contains(" -") || !is_short);
     OFFSET.is_match(cell) && (is_signed || start.matches(':').count() > 1 || !is_dateless(start) && !is_short)
 }

@@ -85,6 +85,8 @@ fn settled(export: &Export) -> Result<Recipe, ImportError> {
     totals::check_signs(table, &recipe)?;
     totals::check_columns(table, &recipe)?;
     recipe.has_several_zones = zones::are_several(table, &recipe);
+    let start = |row| recipe.cell(table, row, recipe.timed());
+    recipe.has_one_start = table.rows.windows(2).all(|it| start(&it[0]) == start(&it[1]));
     recipe.is_overruled = totals::overrule(table, &recipe);
     recipe.finer_deliveries = services::finer_deliveries(table, &recipe);
     if recipe.answer("next_day") == Some(true) {

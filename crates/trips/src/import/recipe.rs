@@ -72,6 +72,9 @@ pub struct Recipe {
     /// Whether its table's cities are in several time zones.
     #[serde(skip)]
     pub(super) has_several_zones: bool,
+    /// Whether all its table's rows have one time.
+    #[serde(skip)]
+    pub(super) has_one_start: bool,
     /// Whether its table's totals outrank the driver's word on what the pay includes.
     #[serde(skip)]
     pub(super) is_overruled: bool,

@@ -80,7 +80,9 @@ impl<'a> Books<'a> {
                 let is_checked = is_figure && self.summed.contains(&at) || says(&heading, "length");
                 return !is_checked && (self.is_other_money(cell) || is_figure && self.is_extra(&heading, cell));
             }
-            looks(cell, "something") && (looks(cell, "money") || is_amount(cell)) && !self.is_label(at, &heading, cell)
+            let is_figure =
+                ["money", "remark"].iter().any(|it| looks(cell, it)) || is_amount(cell) || says(&heading, "money");
+            looks(cell, "something") && is_figure && !self.is_label(at, &heading, cell)
         };
         let (at, cell) = row.cells.filled().find(is_stray)?;
         Some(format!("it has \"{cell}\" under {}, and is no trip", heading(at)))
@@ -93,12 +95,16 @@ impl<'a> Books<'a> {
 
     /// Whether it is what a template has in its unused rows, or heads a day: a number, an id or a date.
     fn is_label(&self, at: usize, heading: &str, cell: &str) -> bool {
-        let is_read_as = |field| self.recipe.column(field).and_then(|it| self.table.find(it)) == Some(at);
+        let is_read_as = |field| {
+            let mut columns = self.recipe.fields.get(field).into_iter().flat_map(|it| it.columns());
+            columns.any(|it| self.table.find(it) == Some(at))
+        };
         let is_figure = ["money", "total", "length"].iter().any(|it| says(heading, it))
-            || EARNED.into_iter().chain(["duration_s", "distance_m"]).any(is_read_as);
+            || EARNED.into_iter().chain(["duration_s", "added_s", "distance_m"]).any(is_read_as);
+        let labels_trips = self.table.rows.first().is_some_and(|row| !row.cells.get(at).is_empty());
         let numbers_rows = cell.bytes().all(|it| it.is_ascii_digit())
             && (at == 0 || says(heading, "numbering") || says(heading, "label"));
-        let is_date = looks(cell, "names_a_day") || is_read_as("started_on") && !looks(cell, "money");
-        !looks(cell, "dollars") && (is_date || !is_figure && (numbers_rows || inert::is_inert(heading, &[cell], 1)))
+        let is_id = !is_figure && labels_trips && (numbers_rows || inert::is_inert(heading, &[cell], 1));
+        !looks(cell, "dollars") && (looks(cell, "names_a_day") || is_id)
     }
 }

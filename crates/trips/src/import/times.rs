@@ -182,13 +182,11 @@ impl Times<'_> {
 
     /// Whether midnight in UTC is the very time of a start, and no start shows that it only stands for a date.
     fn may_be_moment(&self, time: &str, date: &str, dates: &Source) -> bool {
-        let RowReader { table, recipe, .. } = self.0;
         let clock = |it: Timestamp| i64::from(it.local().num_seconds_from_midnight());
-        let own = recipe.cell(table, self.0.row, recipe.timed());
-        date.len() > date_in(date).len()
+        self.0.recipe.has_one_start
+            && date.len() > date_in(date).len()
             && (own_offset(date), time_of_day(date)) == (Some(0), Some(0))
             && self.time(date, dates, None).is_ok_and(|it| Some(clock(it)) == time_of_day(time))
-            && table.rows.iter().all(|row| recipe.cell(table, row, recipe.timed()) == own)
     }
 
     fn time(&self, text: &str, source: &Source, utc: Option<&str>) -> Result<Timestamp, Fault> {

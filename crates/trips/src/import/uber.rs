@@ -53,9 +53,13 @@ pub fn fit_list(table: &Table, recipe: &mut Recipe) {
         recipe.fields.insert("surge_pct".into(), Source { value: Recipe::usual_value("surge_pct"), ..source });
     }
     let is_done = |row| is_completed("status", recipe.cell(table, row, "status")) != Some(false);
+    let has_surges = recipe.column("surge_pct").is_some();
     let is_repeated = |heading: &String| match heading.to_lowercase().as_str() {
         "is_completed" => table.rows.iter().all(|row| looks(table.cell(row, heading), "yes") == is_done(row)),
-        "is_surged" => recipe.column("surge_pct").is_some() || table.filled(heading).iter().all(|it| looks(it, "no")),
+        "is_surged" => has_surges || table.filled(heading).iter().all(|it| looks(it, "no")),
+        "driver_surge_multiplier" | "guaranteed_surge_multiplier" => {
+            has_surges || table.filled(heading).iter().all(|it| looks(it, "yes") || looks(it, "no"))
+        }
         _ => is_own_column(heading),
     };
     let unread = Vec::from_iter(unused::unused(table, recipe).into_iter().filter(|it| is_repeated(it)).cloned());

@@ -37,10 +37,12 @@ pub fn take_from_cells(table: &mut Table) -> bool {
     let mut has_any = false;
     let may_end_in_one = |cell: &str| cell.contains(':') && cell.contains(['T', 't', 'Z', 'z', 'C', 'c', '+', '-']);
     for (at, heading) in table.header.clone().iter().enumerate() {
-        if !table.filled(heading).into_iter().any(may_end_in_one) {
+        let is_local = says(heading, "local") && !says(heading, "utc");
+        let has_zone =
+            |cell: &str| is_local && IN_UTC.is_match(cell) || ZONED.is_match(cell) && own_offset(cell).is_none();
+        if !table.filled(heading).into_iter().any(|it| may_end_in_one(it) && has_zone(it)) {
             continue;
         }
-        let is_local = says(heading, "local") && !says(heading, "utc");
         let (has_ranges, mut zones) = (ranges::has_ranges(table, heading), Vec::new());
         has_any |= table.rewrite(at, |row, cell| {
             if is_local && let Some(parts) = IN_UTC.captures(cell) {
@@ -107,14 +109,14 @@ impl<'a> Clock<'a> {
         if !start.is_zone_told {
             return Some(Self::OfCity(of_city().filter(|_| !given.is_empty()).unwrap_or(given)));
         }
-        let is_other = |&zone: &&str| {
-            // UTC says nothing of where a trip was.
-            let is_placed =
-                || claims(table, recipe, row).any(|it| recipe.has_several_zones || it != Written::Offset(0));
-            zone != given && is_placed() && offsets(zone) != offsets(given)
-        };
-        let other = recipe.column("city").filter(|_| !recipe.own_columns).and_then(|_| of_city()).filter(is_other);
-        Some(other.map_or(Self::Named(given), Self::OfCity))
+        // UTC says nothing of where a trip was.
+        let is_placed = || claims(table, recipe, row).any(|it| recipe.has_several_zones || it != Written::Offset(0));
+        let names_cities = recipe.column("city").is_some() && !recipe.own_columns;
+        Some(match names_cities.then(of_city) {
+            Some(Some(zone)) if zone != given && is_placed() && offsets(zone) != offsets(given) => Self::OfCity(zone),
+            Some(None) if recipe.has_several_zones && is_placed() => Self::OfCity(given),
+            _ => Self::Named(given),
+        })
     }
 
     pub fn zone(self) -> &'a str {
@@ -160,10 +162,10 @@ pub fn local_start(RowReader { table, row, recipe }: &RowReader, trip: &Trip) ->
     Err(Fault::from(why).under(Some(column), "started_at"))
 }
 
-/// Whether a table's cities are in several zones, as far as those are known. Any other city may be anywhere.
+/// Whether a table's cities may be in several zones. One that is not known may be anywhere.
 pub fn are_several(table: &Table, recipe: &Recipe) -> bool {
     let cities = BTreeSet::from_iter(table.rows.iter().filter_map(|row| city_in(table, recipe, row)));
-    BTreeSet::from_iter(cities.into_iter().map(zone_of)).len() > 1
+    BTreeSet::from_iter(cities.into_iter().map(|it| zone_of(it).unwrap_or(it))).len() > 1
 }
 
 /// The zones of a table's cities, if it has some and all are known.

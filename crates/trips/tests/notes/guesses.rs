@@ -97,12 +97,20 @@ fn a_part_of_the_date_or_of_the_place_is_asked_about_if_it_is_not_its_rows() {
         ("Día", "lunes", "mar"),
         ("Quarter", "Q2", "Q1"),
         ("Week of", "2024-06-02", "2024-03-03"),
+        ("Week", "23", "10"),
         ("State", "IN", "KS"),
         ("Address", "\"5 Elm St, Gary, IN 46402\"", "\"5 Elm St, Manhattan, KS 66502\""),
     ] {
         let asked = |cell| asked(&[&format!("{HEADINGS},{heading}\n2024-06-03,19:30,25,4,8,{cell}")], json!({}));
         assert_eq!([asked(right), asked(wrong)], [vec![], vec![heading]]);
     }
+    let days = |[a, b, c]: [u8; 3]| {
+        let rows = format!("2024-03-06,19:30,25,4,8,{a}\n2024-04-06,19:30,25,5,9,{b}\n2024-05-06,19:30,25,5,7,{c}");
+        asked(&[&format!("{HEADINGS},Day"), &rows], json!({})).len()
+    };
+    assert_eq!([[6, 6, 6], [3, 6, 1], [1, 2, 3], [3, 4, 5]].map(days), [0, 0, 0, 1]);
+    let zip = |zip| asked(&[&format!("{HEADINGS},City,ZIP\n2024-06-03,19:30,25,4,8,Manhattan,{zip}")], json!({})).len();
+    assert_eq!(["10001", "66502"].map(zip), [0, 1]);
     let table = [HEADINGS, "Thu 6/13/2024,19:30,25,4,8", "Thu 6/14/2024,19:30,25,5,9"];
     assert_eq!(odd_cells(read(&table, json!({}))), [(3, "Date".into())]);
 }
@@ -167,8 +175,8 @@ fn money_that_a_driver_adds_to_an_apps_export_is_asked_about() {
     let argyle = activities(json!([{"cash": "5.00", "metadata": {"tip_in_hand": "2.00", "build": "7"}}]));
     assert_eq!(asked(&[&argyle], json!({})), ["cash", "metadata.tip_in_hand"]);
 
-    let list = "Status,request_time,begintrip_time,dropoff_time,trip_distance_miles,base_fare_usd,request_lat,Tips\n\
-                completed,2024-06-13 19:30:05,2024-06-13 19:34:00,2024-06-13 19:55:05,4.2,1.50,41.88,5";
+    let list = "Status,request_time,begintrip_time,dropoff_time,trip_distance_miles,base_fare_usd,courier_commission_rate,Tips\n\
+                completed,2024-06-13 19:30:05,2024-06-13 19:34:00,2024-06-13 19:55:05,4.2,1.50,0.25,5";
     let payments = format!(
         "Local Amount,Classification,Category,City Name,Currency Code,Local Timestamp\n{FARE},Chicago,USD,2024-06-13 19:30:05"
     );
