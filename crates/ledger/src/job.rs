@@ -516,6 +516,11 @@ impl Jobs {
         self.open.iter_mut().filter(is_under_way).map(restart).collect()
     }
 
+    /// Whether a request may be that of a job which has ended, and which only the history still has.
+    pub fn may_have_forgotten(&self, request: &Signed<JobRequest>) -> bool {
+        self.forgotten.get(&request.signer).is_some_and(|it| it.may_have(&request.statement))
+    }
+
     /// A job that an entry speaks of.
     fn named(&self, id: &JobId) -> Result<&Job, Rejection> {
         self.get(id).ok_or_else(|| self.finished(id).map_or(Rejection::NotRunning, |_| Rejection::Repeated))

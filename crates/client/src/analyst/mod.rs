@@ -180,12 +180,18 @@ impl Client {
         Ok(Signed::new(self.network(), analyst, request))
     }
 
-    async fn send_request(&self, request: Signed<JobRequest>) -> Result<JobId, Refused> {
+    /// Puts a signed request in the log, unless that has taken it already, however long ago.
+    pub async fn send_request(&self, request: Signed<JobRequest>) -> Result<JobId, Refused> {
         let id = request.id(self.network());
-        match self.submit(&Entry::Job(request)).await {
-            Ok(_) | Err(Rejection::Repeated) => Ok(id),
-            Err(rejection) => Err(rejection.into()),
-        }
+        let rejection = match self.submit(&Entry::Job(request.clone())).await {
+            Ok(_) | Err(Rejection::Repeated) => return Ok(id),
+            Err(rejection) => rejection,
+        };
+        // A client that was away may have missed the block that took it, and the log may have a reason against it by now.
+        let current = self.replica().current();
+        let is_taken = listing::knows(&current, id)
+            || (current.state.jobs().may_have_forgotten(&request) && self.job(id).await.is_some());
+        if is_taken { Ok(id) } else { Err(rejection.into()) }
     }
 
     /// Gives up one of the analyst's open jobs. [`Rejection::Repeated`] means that it has ended otherwise than by this analyst's wish.
@@ -214,11 +220,18 @@ impl Client {
                     self.replica().until(|now| (!is_opening(now) || is_postponed(now)).then_some(())).await;
                     continue;
                 }
-                Err(Rejection::Repeated) => match self.recent_ending(job, era).await {
-                    Some((_, ended)) if ended.is_published() => return Err(Rejection::Repeated),
-                    Some((asker, ended)) => asker == analyst.public() && matches!(ended, Standing::Cancelled(_)),
-                    None => continue,
-                },
+                Err(rejection @ (Rejection::Repeated | Rejection::NotRunning)) => {
+                    let ending = match rejection {
+                        Rejection::Repeated => self.recent_ending(job, era).await,
+                        // The state may have forgotten it.
+                        _ => Some(self.job(job).await.map(|it| (it.analyst, it.standing)).ok_or(rejection)?),
+                    };
+                    match ending {
+                        Some((_, ended)) if ended.is_published() => return Err(Rejection::Repeated),
+                        None | Some((_, Standing::Open(_))) => continue,
+                        Some((asker, ended)) => asker == analyst.public() && matches!(ended, Standing::Cancelled(_)),
+                    }
+                }
                 Err(rejection) => return Err(rejection),
             };
             unsecured(is_cancelled);

@@ -1,0 +1,16 @@
+# CR4. A `query` that had been away was told "refused" of a job that was published
+
+**Status:** fixed
+
+**Found by.** A test of clients that are cut off.
+
+**How it showed.** A laptop lost its signal as its request left. A day and 520 jobs later it said that the request was too old, and exited with 3. The job had been answered.
+
+**Cause.** A client that jumps to a snapshot learns an entry's fate by trying it on that state. The state had forgotten the job, and so said `Expired`. Other reasons come before `Repeated` too, such as a loss or a revoked analyst. `cancel` was told `NotRunning` of its own cancellation.
+
+**Fix.** A refusal is believed only if the state lacks the job, and the history too if the state may have forgotten it. `cancel` reads the history likewise, and [`withdraw`](CR2-withdrawal-runs-twice.md) goes by the exclusions, which are never forgotten.
+The groups' resolutions and exclusions are `Repeated` while they are in force. `group approve` still says that a forgotten job is not running.
+
+**Test.** `a_request_and_its_cancellation_still_count_once_the_state_has_forgotten_their_job` in `network/rejoining.rs`.
+
+**Cost.** An ordinary refusal reads no more than it did.
