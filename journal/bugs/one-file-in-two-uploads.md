@@ -19,4 +19,6 @@ A sender that came just *before* had its 5 withdrawn with the rest, and could se
 | Have the sender finish the withdrawal | The driver may have stopped it on purpose |
 | Have the manifest name the last withdrawal that it has seen | That is exact, but a new rule of the log, for a race between one person's two devices |
 
+The wait proved too short, and [the sender now finishes the withdrawal](../withdrawals-in-order.md).
+
 **Tests.** `network/racing.rs` holds each device between two steps by not polling it, in both orders. `web/test/resending.test.ts` has the page's.

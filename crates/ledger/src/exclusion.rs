@@ -53,6 +53,11 @@ impl Withdrawal {
     /// A driver's withdrawal of this number also ends its enrolment, which bounds what one driver can add to the state.
     pub const LAST: usize = 16;
 
+    /// Whether the log takes one of some date.
+    pub fn is_timely(made_ms: u64, now: Moment) -> bool {
+        made_ms.abs_diff(now.unix_ms()) <= WITHDRAWAL_LIFE_MS
+    }
+
     /// The position of the first upload that it takes back.
     pub fn first_saved(&self) -> Position {
         self.receipt.record.position
@@ -110,7 +115,7 @@ fn check_withdrawal(
 ) -> Result<(), Rejection> {
     if enrolment.driver != driver {
         Err(Rejection::NotEnrolled)
-    } else if made_ms.abs_diff(now.unix_ms()) > WITHDRAWAL_LIFE_MS {
+    } else if !Withdrawal::is_timely(made_ms, now) {
         Err(Rejection::Expired)
     } else if !state.exclusions().may_withdraw(state.rules(), &driver, *saved.start()) {
         Err(Rejection::Repeated)

@@ -10,15 +10,14 @@ import type { Trip } from "../trips/trip.ts";
 import { t } from "../ui/language.ts";
 import { Delivery } from "./delivery.ts";
 import { MAX_ROWS, draft, rowsOf } from "./draft.ts";
-import { type Driver, hasTrips, isGone } from "./driver.ts";
+import { type Driver, isGone } from "./driver.ts";
+import { firstLeft, notices, openNotice, post } from "./notice.ts";
 import { Overtaken, Recall } from "./recall.ts";
 import { type Sifted, sift } from "./sifting.ts";
 
 /** How long the log is watched for an upload before it is pressed again, through another gateway. */
 const WATCH_MS = 8000;
 const POLL_MS = 150;
-/** How long the rest of a withdrawal is waited for. It takes about a second, unless its device has stopped. */
-const WITHDRAWING_MS = 10_000;
 /** About 2 MB for 13 members. */
 export const PART = 64;
 /** Members save no upload with this sequence number. */
@@ -112,14 +111,17 @@ export class Courier {
     };
     report({ step: "recalling", saved: 0, moving: 0, sent: 0 });
     await this.recall();
-    if (unsaved().length > 0) await this.awaitWithdrawal(() => unsaved().length < tagged.size);
     for (let left = unsaved(); left.length > 0; left = unsaved()) {
+      if (await this.finishWithdrawal()) continue;
       this.watch.signal.throwIfAborted();
       const [next, saved] = [inParts ? left.slice(0, PART) : left, tagged.size - left.length];
       if (rowsOf(next) > MAX_ROWS) throw new Refusal(t("These are too many to save at once. Save them in parts."));
+      const sequence = driver.uploads.length;
       await this.upload(next, left.length - next.length, (step, sent) =>
         report({ step, saved, moving: next.length, sent }),
       );
+      // It may have been saved, and then taken back. To send it again would undo that.
+      if (isGone(driver.uploads[sequence])) throw new Overtaken();
     }
     this.leftOut = [...sifted().rivals.keys()].map((tag) => tagged.get(tag)!);
     return pool.persist(this.watch, () => this.receipt(sifted()));
@@ -153,23 +155,45 @@ export class Courier {
     });
   }
 
-  /** Has a sequence number taken, if need be by an empty upload. No upload that was stopped can be saved under it afterwards. */
-  async spend(sequence: number) {
+  /**
+   * Has a sequence number taken, if need be by an empty upload, and says whether it could be. No upload that was stopped can be saved
+   * under it afterwards. A notice also has the next sender withdraw all before it.
+   */
+  async spend(sequence: number, isNotice: boolean): Promise<boolean> {
     const { found } = await this.pool.persist(this.watch, async () => this.learn((await this.partition()).members));
-    if (found.count === sequence && sequence < DRIVERS_UPLOADS && !found.revoked) await this.upload([], 0, () => {});
+    if (sequence >= DRIVERS_UPLOADS || found.revoked) return false;
+    if (found.count === sequence) await this.upload([], 0, () => {}, isNotice);
+    return true;
   }
 
-  /** An empty upload is the first half of a withdrawal. The second would take the trips that a file leaves out, and not its others. */
-  private async awaitWithdrawal(leavesOut: () => boolean) {
-    const isWithdrawing = () => this.driver.uploads.slice(-1).some((last) => !hasTrips(last) && !isGone(last));
-    for (const start = Date.now(); isWithdrawing() && leavesOut() && Date.now() - start < WITHDRAWING_MS;) {
-      await sleep(POLL_MS, this.watch.signal);
-      await this.recall();
-    }
+  /**
+   * Finishes a withdrawal that has been begun elsewhere, which would take the trips that a file leaves out, and not its others.
+   * Says whether the driver has learnt of more uploads meanwhile.
+   */
+  private async finishWithdrawal(): Promise<boolean> {
+    const { pool, driver } = this;
+    const known = driver.uploads.length;
+    await pool.persist(this.watch, async () => {
+      if (notices(driver).length === 0 || firstLeft(driver) === Infinity) return;
+      // The date comes first, so that what is learnt has any withdrawal that is too late by then.
+      const { timeMs } = await pool.sitting();
+      await this.learn((await this.partition()).members);
+      const madeMs = openNotice(driver, timeMs);
+      if (madeMs === undefined || firstLeft(driver) === Infinity) return;
+      await post(pool, driver, madeMs);
+      await this.learn((await this.partition()).members);
+      if (firstLeft(driver) < Infinity) throw new Trouble("waiting");
+    });
+    return driver.uploads.length > known;
   }
 
   /** Goes on until the log gives the next sequence number to an upload: this one, or one from another device. */
-  private async upload(trips: Trip[], later: number, report: (step: Progress["step"], sent: number) => void) {
+  private async upload(
+    trips: Trip[],
+    later: number,
+    report: (step: Progress["step"], sent: number) => void,
+    isNotice = false,
+  ) {
     const { pool, driver, watch } = this;
     const sequence = driver.uploads.length;
     const isTaken = async (members: Member[]) => (await this.learn(members)).found.count > sequence;
@@ -187,7 +211,8 @@ export class Courier {
         const stray = trips.find(({ city }) => !cities.includes(city));
         if (stray) throw new Refusal(t("The volunteers turned it down: {0}.", `there is no city ${stray.city}`));
         report("splitting", 0);
-        delivery = new Delivery(members, draft(terms, members, driver, trips, randomBytes(32)));
+        const madeMs = isNotice ? (await pool.sitting()).timeMs : undefined;
+        delivery = new Delivery(members, draft(terms, members, driver, trips, randomBytes(32), madeMs));
         this.drafted.add(delivery.draft.nonce);
         await this.onDraft?.({ sequence, nonce: delivery.draft.nonce, later });
       }

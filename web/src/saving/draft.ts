@@ -11,6 +11,7 @@ import { encrypt, sign } from "../sharing/keys.ts";
 import { Prg } from "../sharing/prg.ts";
 import type { Trip } from "../trips/trip.ts";
 import type { Driver } from "./driver.ts";
+import { dated } from "./notice.ts";
 import { paddedRows, setBits } from "./row.ts";
 
 /** The elements of a short piece: 256 kB for a member, which a poor link can carry in one call. */
@@ -32,13 +33,21 @@ export interface Draft {
 /** How many rows an upload of `trips` has, padding included. */
 export const rowsOf = (trips: Trip[]) => sum(byCity(trips).map((run) => paddedRows(run.length)));
 
-/** The driver's next upload. `seed` must be fresh, and is all the randomness that it uses. */
-export function draft(terms: Terms, members: Member[], driver: Driver, trips: Trip[], seed: Bytes): Draft {
+/** The driver's next upload. `seed` must be fresh, and is all the randomness that it uses. Only a notice has a date. */
+export function draft(
+  terms: Terms,
+  members: Member[],
+  driver: Driver,
+  trips: Trip[],
+  seed: Bytes,
+  madeMs?: number,
+): Draft {
   const coins = new Prg(seed);
   // The lengths are public, so their order must say nothing of the cities.
   const lots = byCity(trips).map((run) => ({ run, lot: hex(coins.bytes(16)) }));
   const runs = lots.sort((a, b) => (a.lot < b.lot ? -1 : 1)).map(({ run }) => run);
-  const [lengths, nonce] = [runs.map((run) => paddedRows(run.length)), coins.bytes(16)];
+  const lengths = runs.map((run) => paddedRows(run.length));
+  const nonce = madeMs === undefined ? coins.bytes(16) : dated(coins.bytes(16), madeMs);
   const plain = trips.map((trip) => driver.tag(terms, trip));
   const tags = driver.hide(nonce, plain, sum(lengths));
   const place = join(driver.pseudonym, u64(driver.uploads.length), driver.previous);

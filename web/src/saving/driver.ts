@@ -80,6 +80,8 @@ export class Driver {
   checkpoint = NO_CHECKPOINT;
   /** The position up to which uploads had been given keys for the archive, when members last said. */
   keyed = 0;
+  /** The position of the first of those that is retired, unless it is withdrawn. It may have been given up. */
+  firstKeyed = Infinity;
   private readonly tagging: Bytes;
 
   constructor(

@@ -64,7 +64,7 @@ export class Recall {
         // A partition that has lost everything gives the numbers of those that are gone to others.
         if (found.kept.length > uploads.slice(first).filter((upload) => !isGone(upload)).length) throw new Overtaken();
         if (archived && agrees(uploads, archived)) driver.checkpoint = { count: archived.count, hash: archived.hash };
-        [driver.seen, driver.keyed] = [position, found.keyed ?? 0];
+        [driver.seen, driver.keyed, driver.firstKeyed] = [position, found.keyed ?? 0, firstKeyed(archived)];
         const isNews = uploads.length > 0 && before !== [uploads.length, driver.checkpoint.hash].join();
         if (isNews) void driver.shelf?.write({ uploads: [...uploads], checkpoint: driver.checkpoint });
         return { found, testimony };
@@ -111,6 +111,11 @@ function keeps({ kept, archived }: Account) {
     archived && sequence < archived.first
       ? sequence < archived.count && upload.position > 0 && isKeptIn(archived, upload)
       : positions.has(upload.position);
+}
+
+function firstKeyed(archived?: Archived) {
+  const first = archived?.first_keyed;
+  return first && !archived.withdrawn.some(([from, through]) => from <= first && first <= through) ? first : Infinity;
 }
 
 const agrees = (uploads: Saved[], { count, link }: Archived) => uploads[count - 1]?.link === link;

@@ -35,6 +35,6 @@ export async function enrolled(context: TestContext, options = "") {
     const { trips } = opened.read({ fields: {} }, charter);
     return new Courier(pool, newDriver(shelf), watch).contribute(trips, () => {}, inParts);
   };
-  const count = async () => (await network.run("query", "SELECT count(*) FROM trips")).at(-1).rows[0][0];
+  const count = async () => (await network.run("query", "SELECT count(*) FROM trips")).at(-1).rows[0]?.[0] ?? 0;
   return { ...network, newPool, newDriver, send, count };
 }

@@ -1,15 +1,15 @@
 //! One device sends a file while another withdraws. Each is held between two of its steps, by not being polled.
 
 use std::pin::{Pin, pin};
-use std::time::Duration;
 
 use ledgerline_client::Client;
 use ledgerline_client::saving::{Courier, Driver};
 use ledgerline_committee::SigningKey;
-use ledgerline_ledger::Enrolment;
+use ledgerline_ledger::{Enrolment, State};
 use ledgerline_query::Trip;
 use ledgerline_sharing::Seed;
 
+use crate::decrees::{FOUNDERS, OTHERS, apart, lose_council, recover, start};
 use crate::harness::{Cooperative, in_time};
 use crate::trips::UNGUARDED;
 
@@ -26,20 +26,39 @@ async fn with_20_saved() -> (Cooperative, Seed, Vec<Trip>) {
     let (network, secret) =
         (Cooperative::up(&format!("--nodes 4 --committee 4 --grace 1h {UNGUARDED}")), Seed::fresh());
     let trips = Vec::from_iter(network.synthesize(25, 1).into_iter().map(|row| row.1));
-    let (_, courier, mut driver) = device(&network, &secret).await;
-    in_time("they are saved", courier.contribute(&mut driver, trips[..20].to_vec())).await.unwrap();
+    send(&network, &secret, &trips[..20]).await;
     (network, secret, trips)
 }
 
-/// Runs some work until its own client sees the log take one more batch.
-async fn until_its_upload(client: &Client, work: Pin<&mut impl Future>) {
-    let before = client.replica().current().state.extent().batches;
-    let is_saved = client.replica().until(|now| (now.state.extent().batches > before).then_some(()));
+/// Runs some work until its own client sees a state.
+async fn until(client: &Client, work: Pin<&mut impl Future>, has_come: impl Fn(&State) -> bool) {
     tokio::select! {
         biased;
-        () = in_time("its upload is saved", is_saved) => {}
-        _ = work => panic!("it has sent nothing"),
+        () = in_time("the log has its step", client.replica().until(|now| has_come(&now.state).then_some(()))) => {}
+        _ = work => panic!("it has ended without that step"),
     }
+}
+
+async fn until_its_upload(client: &Client, work: Pin<&mut impl Future>) {
+    let before = in_time("it catches up", client.catch_up()).await.state.extent().batches;
+    until(client, work, |state| state.extent().batches > before).await;
+}
+
+/// Sends a file from a new device, and gives how many of its trips were new.
+async fn send(network: &Cooperative, secret: &Seed, trips: &[Trip]) -> usize {
+    let (_, courier, mut driver) = device(network, secret).await;
+    in_time("they are saved", courier.contribute(&mut driver, trips.to_vec())).await.unwrap().new_trips
+}
+
+pub fn hand_over(network: &Cooperative) {
+    network.local("add", "1 --no-council").ok();
+    network.local("leave", &format!("{} --shares-only --timeout 180s", network.members(0)[0])).ok();
+}
+
+fn decree(network: &Cooperative) {
+    lose_council(network);
+    start(network, &[FOUNDERS, OTHERS].concat());
+    recover(network, "");
 }
 
 async fn uploads(client: &Client) -> u64 {
@@ -53,13 +72,71 @@ async fn a_file_that_is_sent_amid_a_withdrawal_is_saved_whole_after_it() {
     let mut withdrawal = pin!(courier.withdraw(&mut driver));
     until_its_upload(&client, withdrawal.as_mut()).await;
 
-    let (_, courier, mut driver) = device(&network, &secret).await;
-    let mut sending = pin!(courier.contribute(&mut driver, trips));
-    let early = tokio::time::timeout(Duration::from_secs(3), &mut sending).await;
-    assert!(early.is_err(), "it has left out trips that are being withdrawn: {early:?}");
-    let (withdrawn, receipt) = in_time("both end", futures::future::join(withdrawal, sending)).await;
-    assert_eq!((withdrawn.unwrap().had_any, receipt.unwrap().new_trips, uploads(&client).await), (true, 25, 2));
+    assert_eq!(send(&network, &secret, &trips).await, 25, "it has left out trips that are being withdrawn");
+    let withdrawn = in_time("it ends", withdrawal).await.unwrap();
+    assert_eq!((withdrawn.had_any, uploads(&client).await), (true, 2));
     assert_eq!(network.totals()[0][0], 25);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn so_is_one_that_follows_a_file_of_only_new_trips() {
+    let (network, secret, trips) = with_20_saved().await;
+    let (client, courier, mut driver) = device(&network, &secret).await;
+    let mut withdrawal = pin!(courier.withdraw(&mut driver));
+    until_its_upload(&client, withdrawal.as_mut()).await;
+
+    assert_eq!((send(&network, &secret, &trips[23..]).await, send(&network, &secret, &trips).await), (2, 23));
+    assert!(in_time("it ends", withdrawal).await.unwrap().had_any);
+    assert_eq!(network.totals()[0][0], 25);
+}
+
+/// Drivers' withdrawals are held once the log has them. Each sends a corrected file, and then comes an upheaval.
+async fn corrected_files_outlast(network: Cooperative, drivers: u64, upheaval: fn(&Cooperative)) {
+    let trips = Vec::from_iter(network.synthesize(8, 1).into_iter().map(|row| row.1));
+    let mut held = Vec::new();
+    for _ in 0..drivers {
+        let secret = Seed::fresh();
+        send(&network, &secret, &trips[..5]).await;
+        let (client, courier, mut driver) = device(&network, &secret).await;
+        let pseudonym = driver.pseudonym();
+        let mut withdrawal = Box::pin(async move { courier.withdraw(&mut driver).await });
+        until(&client, withdrawal.as_mut(), |state| state.exclusions().withdrawn_by(&pseudonym).count() > 0).await;
+        assert_eq!(send(&network, &secret, &trips).await, 8);
+        held.push((client, withdrawal));
+    }
+    upheaval(&network);
+    for (client, withdrawal) in held {
+        in_time("it hears of that", client.catch_up()).await;
+        assert!(in_time("it ends", withdrawal).await.unwrap().had_any);
+    }
+    assert_eq!(network.totals()[0][0], 8 * drivers);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_withdrawal_that_goes_on_after_a_handoff_spares_the_corrected_file() {
+    let network = Cooperative::up(&format!("--nodes 4 --committee 4 --grace 5s {UNGUARDED}"));
+    corrected_files_outlast(network, 6, hand_over).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_withdrawal_that_goes_on_after_a_decree_spares_the_corrected_file() {
+    corrected_files_outlast(apart(), 1, decree).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_sender_that_begins_again_after_a_decree_does_not_send_a_withdrawn_file() {
+    let (network, secret) = (apart(), Seed::fresh());
+    let trips = Vec::from_iter(network.synthesize(5, 1).into_iter().map(|row| row.1));
+    let (client, courier, mut driver) = device(&network, &secret).await;
+    let mut sending = pin!(courier.contribute(&mut driver, trips));
+    until_its_upload(&client, sending.as_mut()).await;
+
+    let (_, courier, mut driver) = device(&network, &secret).await;
+    assert!(in_time("it has withdrawn", courier.withdraw(&mut driver)).await.unwrap().had_any);
+    decree(&network);
+    in_time("it hears of that", client.catch_up()).await;
+    assert_eq!((in_time("it ends", sending).await.unwrap().new_trips, uploads(&client).await), (5, 1));
+    assert_eq!(network.totals(), serde_json::json!([]));
 }
 
 #[tokio::test(flavor = "multi_thread")]

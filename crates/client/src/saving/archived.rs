@@ -99,12 +99,10 @@ impl Archived<'_> {
         let mut sending = Some(self.courier.depot.sending.clone());
         let mut witnesses = HashMap::<_, HashSet<_>>::new();
         for round in 0.. {
-            let Some((account, _, table)) = self.account_in(Partition::standing_table, driver.pseudonym()).await else {
+            let listed = self.account_in(Partition::standing_table, driver.pseudonym()).await;
+            let Some((account, _, table)) = listed.filter(|it| it.0.next_sequence > driver.next_sequence()) else {
                 return self.skip_given_up(driver, first).await;
             };
-            if account.next_sequence <= driver.next_sequence() {
-                return;
-            }
             let objects = table.directory.catalogue.count() as u32;
             let patience = (ANSWERING + AN_OBJECT * objects).saturating_mul(2u32.saturating_pow(round));
             let current = self.courier.client.replica().current();
@@ -192,15 +190,22 @@ impl Archived<'_> {
         driver.chain.agrees_with(account);
     }
 
-    /// If all that was retired has been given up, nothing proves how many uploads that had. It takes the word of t+1 members, since on
-    /// a liar's the device would skip uploads that count.
+    /// Once all that was retired has been given up, no table counts those uploads, and nor does a later one. It takes the word of t+1
+    /// members, since on a liar's the device would skip uploads that count.
     async fn skip_given_up(&self, driver: &mut Driver, first: u64) {
         let (links, recall) =
             (&self.courier.depot.links, Recall { driver: driver.pseudonym(), from: u64::MAX, seen: None });
         let ask = async |member| (links.call(member, recall, ANSWERING).await??.first == first).then_some(());
         let answers = FuturesUnordered::from_iter(self.committee.members.iter().map(|member| ask(member.id)));
         let is_agreed = answers.filter_map(std::future::ready).skip(self.committee.t()).next().await.is_some();
-        if is_agreed && self.table(Partition::standing_table).is_none() && self.boundary() > 0 {
+        if !is_agreed {
+            return;
+        }
+        // They may have retired more than the client has heard of.
+        self.courier.client.catch_up().await;
+        let is_counted =
+            self.account(driver.pseudonym()).await.is_some_and(|it| it.next_sequence > driver.next_sequence());
+        if !is_counted && self.boundary() > 0 {
             pad(driver, first, self.boundary() - 1);
         }
     }

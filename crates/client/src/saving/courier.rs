@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use ledgerline_committee::{Committee, PublicKey};
 use ledgerline_ledger::{Enrolment, Era, Partition, PartitionId, Position, Ranges, Snapshot, State};
-use ledgerline_messages::saving::{AwaitSaved, Filing, MAX_ROWS, Manifest, Refusal};
+use ledgerline_messages::saving::{AwaitSaved, Filing, MAX_ROWS, Refusal};
 use ledgerline_messages::wire::Secured;
 use ledgerline_query::{Origin, Trip, TripError};
 use ledgerline_sharing::Seed;
@@ -34,8 +34,6 @@ pub(super) const PATIENCE: Backoff = Backoff::from_millis(2000, 60_000);
 pub(super) const PAUSE: Duration = Duration::from_millis(200);
 /// How many things are done early at once. A bulk load gains nothing by them.
 const AHEAD: usize = 4;
-/// How long after its empty upload a withdrawal is waited for. It takes about a second, unless its device has stopped.
-const WITHDRAWING_MS: u64 = 60_000;
 
 /// The log's acknowledgement of a contribution.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -64,6 +62,27 @@ pub enum ContributeError {
     /// t+1 members refuse it, so at least one honest member does.
     #[error("the committee refuses it: {0}")]
     Refused(Refusal),
+}
+
+/// One contribution. It outlives every handoff and decree, so that what has been signed is never forgotten.
+struct Sending<'a> {
+    /// The different trips of its file, as they will be stored.
+    trips: &'a [(Tag, Trip)],
+    file: &'a [Sent<'a>],
+    overlaps: &'a Overlaps,
+    drafts: Vec<Begun<'a>>,
+}
+
+/// An upload that may have left, and its trips.
+type Begun<'a> = (Arc<Draft>, Vec<&'a (Tag, Trip)>);
+
+impl Sending<'_> {
+    /// The positions of those that are saved, and how many different trips they have.
+    fn saved(&self, driver: &Driver) -> (Vec<Position>, usize) {
+        let saved = self.drafts.iter().filter_map(|(draft, trips)| Some((draft.saved_at(driver)?, trips)));
+        let (positions, trips): (Vec<_>, Vec<_>) = saved.unzip();
+        (positions, HashSet::<_>::from_iter(trips.into_iter().flatten()).len())
+    }
 }
 
 /// Carries contributions to their committees, for one driver or for many at once, in bounded memory.
@@ -127,10 +146,14 @@ impl Courier {
         overlaps: &Overlaps,
     ) -> Result<(Receipt, Vec<usize>), ContributeError> {
         self.prepare_for(driver.pseudonym());
+        let format = self.client.replica().format(None);
+        trips.iter().try_for_each(|trip| format.schema().check(trip)).map_err(ContributeError::Trip)?;
+        let (file, trips) = driver.tag_file(format.schema(), &trips, origin);
+        let mut sending = Sending { trips: &trips, file: &file, overlaps, drafts: Vec::new() };
         loop {
             let (era, outdated) = self.enter(driver);
             let attempt = async {
-                let (receipt, left_out) = self.have_saved(driver, &trips, origin, overlaps).await?;
+                let (receipt, left_out) = self.have_saved(driver, &mut sending).await?;
                 self.secure(driver, Secured { era, position: receipt.position }).await;
                 Ok((receipt, left_out))
             };
@@ -157,13 +180,9 @@ impl Courier {
     async fn have_saved(
         &self,
         driver: &mut Driver,
-        trips: &[Trip],
-        origin: &Origin,
-        overlaps: &Overlaps,
+        sending: &mut Sending<'_>,
     ) -> Result<(Receipt, Vec<usize>), ContributeError> {
-        let format = self.client.replica().format(None);
-        trips.iter().try_for_each(|trip| format.schema().check(trip)).map_err(ContributeError::Trip)?;
-        let (file, trips) = driver.tag_file(format.schema(), trips, origin);
+        let Sending { trips, file, overlaps, .. } = *sending;
         let (pseudonym, replica) = (driver.pseudonym(), self.client.replica());
         loop {
             let seated = |current: &Arc<Snapshot>| {
@@ -181,8 +200,8 @@ impl Courier {
             let _window = self.window(partition, trips.len()).await;
             tokio::select! {
                 biased;
-                outcome = self.save(partition, &committee, driver, &trips, &file, overlaps) => {
-                    let standings = driver.sift(&replica.current().state, &file, overlaps);
+                outcome = self.save(partition, &committee, driver, sending) => {
+                    let standings = driver.sift(&replica.current().state, file, overlaps);
                     let rivals = file.iter().zip(standings).filter(|it| matches!(it.1, Standing::Rival(_)));
                     driver.above.extend(file.iter().map(|it| it.tag).filter(|_| *overlaps != Overlaps::Unattended));
                     return Ok((outcome?, rivals.map(|it| it.0.index).collect()));
@@ -209,13 +228,12 @@ impl Courier {
         partition: PartitionId,
         committee: &Committee,
         driver: &mut Driver,
-        trips: &[(Tag, Trip)],
-        file: &[Sent<'_>],
-        overlaps: &Overlaps,
+        sending: &mut Sending<'_>,
     ) -> Result<Receipt, ContributeError> {
+        let Sending { trips, file, overlaps, .. } = *sending;
         let replica = self.client.replica();
-        let mut sent = HashSet::new();
-        let mut own = None;
+        // The position of an upload that this committee has just signed for.
+        let mut signed = None;
         // Whether the state is known to be later than this call: by an upload of its own, or else by a mark.
         let mut is_current = false;
         self.recall(partition, committee, driver, 0).await;
@@ -226,8 +244,10 @@ impl Courier {
                 return Err(ContributeError::Refused(Refusal::Revoked));
             }
             // The file was saved, and then taken back. To send it again would undo that.
-            if let Some(position) = own.filter(|&at| current.state.exclusions().is_withdrawn(&driver.pseudonym(), at)) {
-                return Ok(Receipt { position, new_trips: sent.len() });
+            let (own, new_trips) = sending.saved(driver);
+            let is_withdrawn = |at: &Position| current.state.exclusions().is_withdrawn(&driver.pseudonym(), *at);
+            if let Some(position) = own.into_iter().rfind(is_withdrawn) {
+                return Ok(Receipt { position, new_trips });
             }
             let standings = driver.sift(&current.state, file, overlaps);
             let doubtful = file.iter().zip(&standings).filter(|it| matches!(it.1, Standing::Doubtful(_)));
@@ -244,65 +264,64 @@ impl Courier {
             if new.is_empty() {
                 let positions = BTreeSet::from_iter(standings.into_iter().filter_map(Standing::place));
                 let position = *positions.last().ok_or(ContributeError::Empty)?;
-                let earlier = positions.into_iter().filter(|&at| Some(at) != own).map(|at| driver.batch_at(at));
+                let earlier = positions.into_iter().filter(|&at| Some(at) != signed).map(|at| driver.batch_at(at));
                 if !std::mem::replace(&mut is_current, true) {
                     self.client.catch_up().await;
                 } else if are_in_doubt(&current.state, driver, earlier.collect()) {
                     // They will be rescued, or else given up and sent again.
                     replica.until(|next| (next.state.position() != current.state.position()).then_some(())).await;
                 } else {
-                    return Ok(Receipt { position, new_trips: sent.len() });
+                    return Ok(Receipt { position, new_trips });
                 }
                 continue;
             }
-            // The trips that it would leave out are about to be taken back, and the rest would stay.
-            if new.len() < trips.len() && is_being_withdrawn(driver, &current) {
-                let has_moved = |next: &Snapshot| next.state.position() != current.state.position();
-                replica.until(|next| (has_moved(next) || !is_being_withdrawn(driver, next)).then_some(())).await;
+            // Otherwise that would take back the trips that this upload leaves out, and not the rest.
+            if self.finish_withdrawal(partition, committee, driver, current.tip.moment).await {
                 continue;
             }
-            if let Some(position) = self.upload((current.state.era(), partition), committee, driver, &new).await? {
-                sent.extend(new.iter().map(|(tag, trip)| (*tag, trip)));
-                (own, is_current) = (Some(position), true);
+            let draft = Arc::new(self.draft(committee, driver, &new)?);
+            sending.drafts.push((draft.clone(), new));
+            self.upload((current.state.era(), partition), driver, &draft).await.map_err(ContributeError::Refused)?;
+            if let Some(position) = draft.saved_at(driver) {
+                (signed, is_current) = (Some(position), true);
+            } else {
+                sending.drafts.pop();
             }
         }
     }
 
-    /// Has the driver's next sequence number spent. Gives the position of these trips, unless a rival upload has taken it.
-    pub(super) async fn upload(
-        &self,
-        whose @ (_, partition): (Era, PartitionId),
-        committee: &Committee,
-        driver: &mut Driver,
-        trips: &[&(Tag, Trip)],
-    ) -> Result<Option<Position>, ContributeError> {
-        let replica = self.client.replica();
+    /// The driver's next upload.
+    fn draft(&self, committee: &Committee, driver: &Driver, trips: &[&(Tag, Trip)]) -> Result<Draft, ContributeError> {
         // Always the latest list of cities, whichever these trips need, since the manifest says how long it is.
-        let (network, format) = (self.client.network().id(), replica.format(None));
+        let (network, format) = (self.client.network().id(), self.client.replica().format(None));
         // A decree may have dropped one of them this moment.
         trips.iter().try_for_each(|(_, trip)| format.schema().check(trip)).map_err(ContributeError::Trip)?;
         let draft = Draft::new(network, format, committee.clone(), driver, trips, &Seed::fresh());
-        if draft.manifest.rows() > MAX_ROWS {
-            return Err(ContributeError::TooLarge(trips.len()));
-        }
+        if draft.manifest.rows() > MAX_ROWS { Err(ContributeError::TooLarge(trips.len())) } else { Ok(draft) }
+    }
+
+    /// Has a draft's sequence number spent, by it or by a rival. The driver learns whichever upload that is.
+    pub(super) async fn upload(
+        &self,
+        whose @ (_, partition): (Era, PartitionId),
+        driver: &mut Driver,
+        draft: &Arc<Draft>,
+    ) -> Result<(), Refusal> {
+        let (replica, committee) = (self.client.replica(), &draft.committee);
         let (depot, securing, asked) = (self.depot.clone(), self.securing.clone(), committee.clone());
         let upload = AwaitSaved { driver: driver.pseudonym(), sequence: draft.manifest.sequence };
         self.do_ahead(async move { securing.ask_ahead(&depot.links, whose, &asked, upload).await });
         let is_absent = |&seat: &usize| replica.current().state.roster().is_absent(&committee.members[seat].id);
         let absent = (0..committee.n()).filter(is_absent).collect();
-        let delivery = Delivery { depot: &self.depot, partition, draft: Arc::new(draft), absent };
-        let taken = delivery.run().await.map_err(ContributeError::Refused)?;
-        let Some(papers) = delivery.draft.papers().filter(|papers| papers.digest() == taken.digest) else {
-            // Another device, or this one before a crash, got there first.
-            let Manifest { sequence, nonce, .. } = delivery.draft.manifest;
-            self.recall(partition, committee, driver, sequence + 1).await;
-            // Or else it is this very upload, and was archived before the client heard of it.
-            let known = driver.chain.uploads.get(sequence as usize);
-            return Ok(known.filter(|it| it.tags.as_ref().is_some_and(|tags| tags.0 == nonce)).map(|it| it.position));
+        let taken = Delivery { depot: &self.depot, partition, draft: draft.clone(), absent }.run().await?;
+        let Some(papers) = draft.papers().filter(|papers| papers.digest() == taken.digest) else {
+            // Another device, or this one before a crash, got there first. Or else it was archived before the client heard of it.
+            self.recall(partition, committee, driver, draft.manifest.sequence + 1).await;
+            return Ok(());
         };
         driver.learn(&Filing { record: taken.record, position: taken.position, papers: Some(papers) });
         replica.until(|current| (current.state.position() >= taken.position).then_some(())).await;
-        Ok(Some(taken.position))
+        Ok(())
     }
 
     /// Has a driver forget what the present state no longer keeps, and returns that state.
@@ -326,10 +345,6 @@ pub(super) async fn unless<T>(outdated: impl Future<Output = ()>, work: impl Fut
         () = outdated => None,
         done = work => Some(done),
     }
-}
-
-fn is_being_withdrawn(driver: &Driver, now: &Snapshot) -> bool {
-    driver.withdrawing_ms.is_some_and(|since| now.tip.moment.unix_ms().abs_diff(since) < WITHDRAWING_MS)
 }
 
 fn are_in_doubt(state: &State, driver: &Driver, batches: Ranges) -> bool {

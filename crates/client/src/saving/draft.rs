@@ -9,6 +9,7 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use ledgerline_committee::{Committee, SigningKey, Upload};
+use ledgerline_ledger::archive::link;
 use ledgerline_ledger::{Enrolment, Position};
 use ledgerline_messages::saving::{Manifest, Offer, Papers};
 use ledgerline_query::{Format, Trip, padded_rows};
@@ -102,6 +103,12 @@ impl Draft {
     pub fn papers(&self) -> Option<Papers> {
         let dealings = self.dealings.iter().map(|dealing| dealing.get().cloned()).collect::<Option<_>>()?;
         Some(Papers { manifest: self.manifest.clone(), tags: self.tags.clone(), dealings })
+    }
+
+    /// Where the log has it, if that is among the uploads that its driver has learnt. They need no longer have their tags.
+    pub fn saved_at(&self, driver: &Driver) -> Option<Position> {
+        let known = driver.chain.uploads.get(self.manifest.sequence as usize)?;
+        (known.link == link(known.record, known.position, Some(self.papers()?.digest()))).then_some(known.position)
     }
 
     /// A stretch of the upload's vector. Only the rows that it touches are encoded.

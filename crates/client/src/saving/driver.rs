@@ -40,8 +40,6 @@ pub struct Driver {
     copies: Vec<(Tag, Position)>,
     /// The number of the batch at the position of each upload.
     batches: HashMap<Position, u64>,
-    /// If the last is an empty one from another device, its date. A withdrawal is about to follow that.
-    pub(super) withdrawing_ms: Option<u64>,
 }
 
 impl Driver {
@@ -59,7 +57,6 @@ impl Driver {
             above: HashSet::new(),
             copies: Vec::new(),
             batches: HashMap::new(),
-            withdrawing_ms: None,
         }
     }
 
@@ -99,7 +96,7 @@ impl Driver {
     /// Forgets all but so many uploads.
     pub(super) fn keep_first(&mut self, count: u64) {
         let uploads = std::mem::take(&mut self.chain.uploads);
-        (self.saved, self.copies, self.batches, self.withdrawing_ms) = Default::default();
+        (self.saved, self.copies, self.batches) = Default::default();
         uploads.into_iter().take(count as usize).for_each(|upload| self.learn(upload));
         if self.chain.checkpoint.uploads > count {
             self.chain.checkpoint = Default::default();
@@ -163,7 +160,6 @@ impl Driver {
             }
         }
         self.batches.insert(upload.position, upload.record);
-        self.withdrawing_ms = None;
         self.chain.uploads.push(upload);
     }
 

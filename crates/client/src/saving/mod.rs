@@ -9,6 +9,7 @@ mod driver;
 mod enrolled;
 mod links;
 mod missing;
+mod notice;
 mod recalling;
 mod receipts;
 mod securing;

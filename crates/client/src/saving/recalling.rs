@@ -71,7 +71,7 @@ impl Courier {
             driver.chain.agrees_with(&account) && account.next_sequence == driver.next_sequence()
         });
         match taken.filter(|it| it.link() == last.link) {
-            Some(taken) => driver.withdrawing_ms = last.tags.filter(|it| it.1.is_empty()).map(|_| taken.time_ms),
+            Some(_) => {}
             None if agrees => {}
             // If they are archived, a recall from here fails unless the checkpoint is sound.
             None if taken.is_none()
@@ -107,8 +107,6 @@ impl Courier {
             for filing in chain {
                 driver.learn(&Filing { papers: filing.papers.clone().filter(|_| !is_lost(filing.record)), ..*filing });
             }
-            let is_empty = last.papers.as_ref().is_some_and(|it| it.manifest.runs.is_empty());
-            driver.withdrawing_ms = is_empty.then_some(taken.time_ms);
         }
     }
 

@@ -27,18 +27,16 @@ pub(super) struct Taken {
     /// The index of its batch in the partition's history.
     pub record: u64,
     pub position: Position,
-    /// The date of its block, in Unix time.
-    pub time_ms: u64,
 }
 
 impl Taken {
     fn new(upload: &Upload, index: u64, record: &Record) -> Self {
-        Self { digest: upload.digest, record: index, position: record.position, time_ms: record.time_ms }
+        Self { digest: upload.digest, record: index, position: record.position }
     }
 
     /// Some upload whose record is blank or retired. Only a recall tells more.
     pub fn unknown() -> Self {
-        Self { digest: Digest::default(), record: 0, position: Position(0), time_ms: 0 }
+        Self { digest: Digest::default(), record: 0, position: Position(0) }
     }
 
     /// What the driver's next manifest says of it.
