@@ -69,6 +69,8 @@ The kinds are those of all such figures of the table, since the variance of all 
 - The first form had one mark, for two trips of every kind at once. It withheld a covariance where ten drivers had each made one trip on the other platform.
 - The second wanted only one trip of each. Then `n * lyft_pay - uber * lyft_pay - lyft_pay` rests on those with two on Lyft, which in a narrow window is one driver.
 - At first a mark also cut the trips that add nothing to its figure, and the variance of Uber trips needed ten drivers who had other trips too.
+- `covar_pop(n, coalesce(lyft_pay, 0))` has a cell of drivers with no Lyft trip, who can never have all its kinds. So a kind is not asked of rows that the figure sets apart for lacking it.
+  I made that change for the share `coalesce(lyft_pay, 0) // pay`, and then found that the pass for amounts had always withheld that.
 
 There is no "or none" here: a covariance of two platforms that nobody shares is withheld, as any empty cell is.
 
@@ -105,8 +107,12 @@ The times are one run each, of the release before and of a development build aft
 | the covariance of Uber trips and DoorDash pay | 23 | 39 | shown |
 | that beside the variance of all trips | 26 | 58 | shown |
 
+Of eleven further spellings, on 20,000 trips, three were shown before and are withheld now, though nothing suggests that they leak: Lyft's hourly pay beside that of all trips; the correlation of two `coalesce`d totals;
+and a deviation in the row of drivers with one trip, by `least(n, 3)`. The likely cause is that the grid does not know that some combinations of keys are impossible, and takes them for thin ones.
+
 A clustered fit has one more round, and up to three products a trip for each kind, of which at most 128 are tested. The three ways on that the refusal names are the second, fourth and fifth rows.
-The tutorial's study and its revision, and the pay study, are answered as before. A refused lone fit has used up its approval and its uploads, as one with a thin atom has.
+The tutorial's study and its revision, and the pay study, are answered as before. A study whose fit had `factor(city)` was revised in all three ways on a real network, and each was answered on the same trips.
+A refused lone fit has used up its approval and its uploads, as one with a thin atom has. So `--explain` and the reviewers' brief give the advice beforehand.
 
 ## What is left
 

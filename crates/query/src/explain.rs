@@ -135,12 +135,8 @@ fn of_regression(regression: &Regression) -> Vec<String> {
         0 => format!("Publishes the number of trips by {}.", keys(grouping)),
         _ => format!("Publishes the number of trips, and those sums, by {}.", keys(grouping)),
     }));
-    lines.extend(regression.has_links().then(|| Links::RULE.to_owned()));
-    if regression.has_links() && regression.absorbs_drivers {
-        lines.push(
-            "Publishes whether each number varies within enough drivers, and refuses if only within a few.".to_owned(),
-        );
-    }
+    let of_links = if regression.absorbs_drivers { Links::OF_EFFECTS } else { Links::OF_CLUSTERS };
+    lines.extend(regression.has_links().then(|| of_links.to_owned()));
     if regression.absorbs_drivers {
         lines.push("Finds each driver's means, in secret, and publishes the number of drivers and the sums of products within drivers, added over all.".to_owned());
     } else if regression.audit.is_none() && regression.between().is_some() {

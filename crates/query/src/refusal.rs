@@ -97,8 +97,9 @@ pub enum Refusal {
     TooFewWithin,
     #[error(
         "too few drivers have two new trips in it, or new trips at both of some two levels, as in two cities, so errors \
-         that are clustered by driver would give their trips away; absorb that factor, as with `| city` in place of \
-         `factor(city)`, or fit one level at a time with WHERE, or keep the formula and ask for hc1 errors"
+         that are clustered by driver would give their trips away; absorb that factor if it is crossed with nothing, as with \
+         `| city` in place of `factor(city)`, or fit one level at a time with WHERE, or keep the formula and ask for hc1 \
+         errors. A study can be revised so, on the same trips; a lone fit needs new uploads"
     )]
     TooFewInBoth,
     #[error("the outputs are not those of this question")]

@@ -82,6 +82,19 @@ fn each_way_on_that_the_refusal_names_is_answered() {
 }
 
 #[test]
+fn more_kinds_than_are_tested_are_fitted_if_the_others_join_them_all() {
+    // 24 hours on six days, of which each driver has all; and then a seventh day, which only one of them has.
+    let at = |day: usize, hour: usize| format!("2024-03-{:02}T{hour:02}:20:30Z", 4 + day).parse().unwrap();
+    let mut trips = careers(&[(3, &[AS_USUAL; 288])]);
+    trips.iter_mut().enumerate().for_each(|(place, (_, trip))| trip.started_at = at(place / 24 % 6, place % 24));
+    let formula = "tip_cents ~ factor(hour(started_at)) + factor(dayofweek(started_at))";
+    assert!(!is_refused(&trips, &regression(formula, None, Cluster)));
+    let sundays = careers(&[(3, &[AS_USUAL; 2])]).into_iter();
+    trips.extend(sundays.map(|(driver, trip)| (2 + driver, Trip { started_at: at(6, 9), ..trip })));
+    assert!(is_refused(&trips, &regression(formula, None, Cluster)));
+}
+
+#[test]
 fn a_refused_fit_opens_no_sum_and_nothing_of_who_has_both() {
     let [lima, pune] = [IN_LIMA, IN_PUNE].map(|change| {
         let trips = careers(&[(3, &[AS_USUAL; 2]), (3, &[IN_LIMA; 2]), (3, &[IN_PUNE; 2]), (1, &[AS_USUAL, change])]);

@@ -61,6 +61,16 @@ fn so_does_one_that_mixes_two_kinds_with_two_of_each() {
 }
 
 #[test]
+fn drivers_whom_a_figure_sets_apart_for_lacking_a_kind_do_not_need_it() {
+    let drivers = "(SELECT count(*) AS n, sum(base_pay_cents) FILTER (WHERE platform = 'lyft') AS lyft FROM trips GROUP BY driver_id)";
+    for count in [1, 3] {
+        let both = [AS_USUAL, AS_USUAL, ON_LYFT, ON_LYFT];
+        let trips = careers(&[(4, &[AS_USUAL; 2]), (4, &[ON_LYFT; 2]), (count, &both)]);
+        assert_eq!(is_withheld(&trips, "covar_pop(n, coalesce(lyft, 0))", drivers), count < 3);
+    }
+}
+
+#[test]
 fn a_product_of_two_rare_amounts_needs_enough_drivers_with_both() {
     let drivers =
         "(SELECT sum(if(platform = 'uber', tip_cents, 0)) AS uber, sum(if(platform = 'uber', 0, tip_cents)) AS others

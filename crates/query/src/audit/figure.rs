@@ -260,6 +260,13 @@ fn in_any_arm(arms: &[(Filter, Expr)], rows: impl Fn(&Expr) -> Filter) -> Filter
     Filter::any(arms.iter().map(|(filter, arm)| Filter::all([spelt_out(filter), rows(arm)])))
 }
 
+/// The rows on which a number is 1, if it is 0 on the others.
+pub(super) fn indicated(of: &Expr) -> Option<&Filter> {
+    let Expr::Case(arms) = of else { return None };
+    let [(rows, first), (_, second)] = &arms[..] else { return None };
+    ([first, second].map(Expr::as_integer) == [Some(1), Some(0)]).then_some(rows)
+}
+
 /// The rows on which a number is further from zero than it has to be.
 pub(super) fn off_least(of: &Expr) -> Filter {
     other_than(of, least(of))

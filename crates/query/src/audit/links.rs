@@ -59,9 +59,13 @@ impl Regression {
 }
 
 impl Links {
-    /// What analysts and reviewers are told.
-    pub(crate) const RULE: &str = "Publishes whether enough drivers have two trips, and trips at both of each two levels. Refuses if \
-        only a few have both, as is likely of two cities: `| city` needs nobody to work in two, and nor do hc1 errors.";
+    /// What analysts and reviewers are told of clustered errors.
+    pub(crate) const OF_CLUSTERS: &str = "For errors clustered by driver, publishes whether enough drivers have two trips, and trips \
+        at both of each two levels. Refuses the fit if only a few have both, which is likely of two cities: write `| city` and not \
+        `factor(city)`, fit each city alone, or ask for hc1 errors.";
+    /// And of driver effects.
+    pub(crate) const OF_EFFECTS: &str = "Publishes whether enough drivers have two trips, trips at both of each two levels, and trips \
+        that differ in each number. Refuses if only a few have.";
 
     /// Only a lone fit may have driver effects.
     pub(super) fn new(grid: &Grid, fits: &[Fitted], (filter, weight): (Filter, Expr), seed: Digest) -> Self {

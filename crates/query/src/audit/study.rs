@@ -22,7 +22,7 @@ use super::keys::{Source, Subject, conditions, grouped};
 use super::regression::Clustered;
 use super::span::Cell;
 use super::table::Kinds;
-use super::{Grid, aiming, clusters, forms};
+use super::{Grid, Links, aiming, clusters, forms};
 use crate::filter::conjuncts;
 use crate::linear::Linear;
 use crate::{Analysis, Attribute, Expr, Filter, Refusal, Regression, Schema, Table};
@@ -232,7 +232,8 @@ impl StudyAudit {
              too few drivers, and a regression leaves such trips out. Which sets of trips have enough drivers is published.",
         ];
         let amounts = (!self.amounts.is_empty()).then(|| amounts::RULE.into());
-        [grid].into_iter().chain(rules.map(String::from)).chain(amounts).collect()
+        let links = (!self.clustered.is_empty()).then(|| Links::OF_CLUSTERS.into());
+        [grid].into_iter().chain(rules.map(String::from)).chain(amounts).chain(links).collect()
     }
 }
 

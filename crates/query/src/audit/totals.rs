@@ -8,7 +8,7 @@
 use std::collections::BTreeSet;
 
 use super::Grid;
-use super::figure::{Figure, Values};
+use super::figure::{Figure, Values, indicated, spelt_out};
 use super::keys::Source;
 use crate::{Expr, Filter, Measure, Op, Ranges, Refusal, Schema, Subquery};
 
@@ -66,21 +66,33 @@ impl Kinds {
         let (figure, richest) = (figures[0].clone(), self.grid.richest());
         let read = Vec::from_iter(self.totals.iter().filter(|it| figure.totals.contains(&it.0)).map(|it| &it.1));
         let atoms = BTreeSet::from_iter(read.iter().flat_map(|total| self.grid.cells(total)).flatten());
-        let kinds =
-            Vec::from_iter(atoms.into_iter().filter(|&atom| richest[atom]).map(|atom| self.grid.filter_of(atom)));
-        let mut has = |fewest, kind: &Filter| count(subquery, kind).among(Ranges::from(Ranges::position(fewest)));
-        let mut marks = Vec::new();
-        if kinds.len() > 1 {
-            // As one condition it is one key, however many kinds there are.
-            let has_all = Expr::indicator(Filter::all(kinds.iter().map(|kind| has(1, kind))));
-            let adding = Filter::any(read.iter().map(|total| total.rows.clone()));
-            marks.push(Filter::all([Filter::Among(has_all, Ranges::integers(1, 1), true), adding]));
+        let kinds = Vec::from_iter(atoms.into_iter().filter(|&atom| richest[atom]));
+        let (mut has_all, mut marks) = (Vec::new(), Vec::new());
+        for &kind in &kinds {
+            let (trips, may_have) = (self.grid.filter_of(kind), self.may_have(subquery, &figure, kind));
+            let mut has = |fewest| count(subquery, &trips).among(Ranges::from(Ranges::position(fewest)));
+            has_all.extend((kinds.len() > 1).then(|| Filter::any([has(1), may_have.clone().negated()])));
+            marks.extend(needs_two.then(|| Filter::all([has(2), may_have, trips.clone()])));
         }
-        marks.extend(kinds.iter().filter(|_| needs_two).map(|kind| Filter::all([has(2, kind), kind.clone()])));
+        if !has_all.is_empty() {
+            // As one condition it is one key, however many kinds there are.
+            let has_all = Filter::Among(Expr::indicator(Filter::all(has_all)), Ranges::integers(1, 1), true);
+            marks.push(Filter::all([has_all, Filter::any(read.iter().map(|total| total.rows.clone()))]));
+        }
         if !marks.is_empty() {
             let marked = |mark| Figure { marks: [&figure.marks[..], &[mark]].concat(), ..figure.clone() };
             *figures = marks.into_iter().map(marked).collect();
         }
+    }
+
+    /// The rows that can have a kind, as far as a figure's own cuts tell. `coalesce` of Uber's total sets apart those with no Uber trip.
+    fn may_have(&self, subquery: &Subquery, figure: &Figure, kind: usize) -> Filter {
+        let is_needed = |part: &&Filter| {
+            let Filter::Among(count @ Expr::Total(sum, _), ..) = part else { return false };
+            let counted = indicated(&subquery.sums[*sum]).filter(|_| **part == count.positive());
+            counted.is_some_and(|trips| !self.grid.meeting(&spelt_out(trips).negated())[kind])
+        };
+        Filter::all(figure.cuts.iter().flatten().filter(is_needed).cloned())
     }
 }
 

@@ -1,5 +1,6 @@
 //! Keys and their levels, written back as SQL.
 
+use super::figure::indicated;
 use super::keys::{GridKey, Keys, NULL, Source, Subject};
 use crate::regression::listed;
 use crate::{Attribute, Expr, Filter, Op, Ranges, Scale, Service, Value};
@@ -141,13 +142,6 @@ impl Subject {
             Self::Number(_) => (i128::from(position) - i128::from(Ranges::position(0))).to_string(),
         }
     }
-}
-
-/// The rows on which a number is 1, if it is 0 on the others.
-fn indicated(of: &Expr) -> Option<&Filter> {
-    let Expr::Case(arms) = of else { return None };
-    let [(rows, first), (_, second)] = &arms[..] else { return None };
-    ([first, second].map(Expr::as_integer) == [Some(1), Some(0)]).then_some(rows)
 }
 
 fn all(conditions: Vec<String>) -> String {
