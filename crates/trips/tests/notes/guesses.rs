@@ -187,3 +187,33 @@ fn money_that_a_driver_adds_to_an_apps_export_is_asked_about() {
     let added = json!({"fields": {"tip_cents": {"plus": [{"column": "Tips (added)"}]}}});
     assert_eq!(read(added).unwrap().trips[0].tip_cents, 500);
 }
+
+mod open_bugs {
+    use super::*;
+
+    /// The last trip was on the 14th. It could just as well be the evening of the 13th.
+    #[test]
+    #[should_panic(expected = "it is saved as it stands")]
+    fn a_new_day_that_nothing_marks_is_asked_about() {
+        let table = [HEADINGS, "2024-06-13,13:30,25,4,8", ",14:20,35,7,11", ",19:05,20,3,7"];
+        assert!(read(&table, json!({})).is_err(), "it is saved as it stands");
+    }
+
+    /// UL4.
+    #[test]
+    #[should_panic(expected = "it is saved as it stands")]
+    fn an_offset_is_held_to_a_city_that_is_not_among_the_usual_ones() {
+        let table = ["Start,Minutes,Miles,Pay", "2024-06-13T19:30:00-07:00,25,4,8"];
+        let said = saying(&[("city", "toronto"), ("currency", "usd")]);
+        assert!(read(&table, said).is_err(), "it is saved as it stands");
+    }
+
+    /// AS7. Its clocks did not go back in November 2026.
+    #[test]
+    #[should_panic(expected = "the zones are out of date")]
+    fn a_time_in_utc_is_put_on_vancouvers_clock() {
+        let said = json!({"started_at": {"zone": "America/Vancouver"}});
+        let read = times("Start,Minutes", &["2026-12-01T07:30Z,25"], said);
+        assert_eq!(read, ["2026-12-01 00:30 25"], "the zones are out of date");
+    }
+}
