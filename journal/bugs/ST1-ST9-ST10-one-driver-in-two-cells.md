@@ -9,5 +9,6 @@
 - **More of the kind,** all closed: two factors that one driver parts, which N18 had left; an absorbed factor whose levels have different platforms; three clustered fits of one study or its revisions; the one newcomer between two approved fits;
   differences of variances; shares; a quantile that arithmetic steers; and products that only one driver has two trips for.
 - **Test.** `links.rs` and `products_of_totals.rs` in `crates/lab/tests/jobs`, and the first four attacks of `checks/prying/overlaps.py`. Those read their trips on the release before under the default rules, and on this one without rules.
+  A trial build could take out the links of clustered fits, those of driver effects, or the kinds of totals. Under the default rules, each let just its own attack of the first three succeed. Without all three, 15 of the 17 new tests on shares failed.
   One older test wanted ST9's fit answered. It now wants it refused, and answered without that driver.
 - **Cost.** A clustered fit takes one more round, and 1 to 22% more bytes, or by the estimate up to 2.3 times as many beside an absorbed factor whose levels differ in their cells. One with `factor(city)` is nearly always refused, and `| city` is answered.
