@@ -20,8 +20,8 @@ pub async fn target(client: &Client, id: PartitionId, petition: &Path) -> Result
     };
     if let Some(batches) = begun.clone().filter(|batches| partition.has_given_up(batches)) {
         return Ok(Target::Unreadable { partition: id, begun_ms, batches });
-    } else if !Target::is_current(begun_ms, current.tip.moment) {
-        return Err(Failure::Refused("that petition was not begun in the last three days; begin another".into()));
+    } else if !current.state.trusts_count(begun_ms, current.tip.moment) {
+        return Err(Failure::Refused("that petition was not begun in the last three days, or more fragments may have turned up since; begin another".into()));
     }
     let table = partition.standing_table().or(partition.archive().table());
     let table = table.ok_or_else(|| Failure::Refused(format!("partition {id} has archived nothing")))?;

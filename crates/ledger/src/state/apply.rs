@@ -129,6 +129,7 @@ impl State {
             self.carry_records(entry, filed.as_ref(), now);
         }
         self.hasten_slots(entry);
+        self.note_return(entry, now);
         Ok(Accepted { position, filed })
     }
 

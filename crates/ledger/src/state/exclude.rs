@@ -102,7 +102,7 @@ impl State {
                         self.lose(*partition, &if is_whole { lost } else { Ranges::default() }, batches)?;
                     }
                     Target::Unreadable { partition, begun_ms, batches } => {
-                        Target::is_current(*begun_ms, now).then_some(()).ok_or(Rejection::Expired)?;
+                        self.trusts_count(*begun_ms, now).then_some(()).ok_or(Rejection::Expired)?;
                         self.lose(*partition, &self.partition(*partition)?.only_archived(&self.roster), batches)?;
                     }
                 }

@@ -17,6 +17,7 @@ use super::State;
 pub(crate) struct Fifth {
     /// The nodes that may have fragments of slots that are no longer theirs.
     pub passed: Arc<BTreeMap<PublicKey, crate::Passed>>,
+    pub recount: Arc<super::slotting::Recount>,
     pub returns: super::returning::Returns,
     /// The standing study of each run that has held a sample, by the run's version.
     pub sampled_runs: Arc<std::collections::BTreeMap<crate::Position, crate::JobId>>,

@@ -115,10 +115,13 @@ fn slots_that_rules_4_left_to_nobody_have_owners_after_the_switch_and_their_last
     let mut log = archiving_under(Rules(4), (4, 4, 4));
     stand_aside(&mut log, 1..4);
     assert_eq!(counts(&log, 4), [512, 0, 0, 0]);
+    let signed_ms = log.now.time_ms;
+    log.wait(1000);
+    assert!(log.state.trusts_count(signed_ms, log.now));
     resolve(&mut log, Resolution::Upgrade { rules: Rules(5), not_before_ms: 0 }, &[0, 1, 2]).unwrap();
     log.network = log.network.clone().under(Rules(5));
     log.end_block_of(0);
-    assert_eq!(owned(&log), SLOTS);
+    assert_eq!((owned(&log), log.state.trusts_count(signed_ms, log.now)), (SLOTS, false));
     assert!((1..4).all(|node| log.state.passed_slots(&key("node", node).public()).is_some_and(|it| it.slots >= 512)));
 }
 

@@ -9,6 +9,7 @@ use ledgerline_ledger::archive::{
 use super::tables::{archiving, numbers};
 use super::*;
 use crate::exclusions::{ask, driver, is_excluded};
+use crate::resolutions::resolve;
 use crate::schedule::cancel;
 
 impl Log {
@@ -428,20 +429,27 @@ fn drivers_whose_batches_were_given_up_may_repeat_once_those_are_retired() {
     assert!(log.state.survives_encoding());
 }
 
-mod open_bugs {
-    use super::*;
-
-    /// The log is not told who had an object's fragments, and a lying group does not count them again.
-    #[test]
-    #[should_panic(expected = "given up after its owners came back")]
-    fn signatures_for_an_unreadable_object_do_not_count_once_the_absent_are_back() {
-        let (mut log, _) = retired();
-        (4..12).for_each(|node| _ = log.apply(&log.join(node, 0)).unwrap());
-        log.epoch_of(0..7);
+/// Honest groups sign only once they have revoked the absent nodes that may have enough fragments. A lying one does not count again.
+#[test]
+fn signatures_for_an_unreadable_object_do_not_count_once_a_revoked_owner_is_back_but_it_can_void_them_only_once() {
+    let (mut log, _) = retired();
+    (4..12).for_each(|node| _ = log.apply(&log.join(node, 0)).unwrap());
+    log.wait(EPOCH_MS / 4);
+    log.epoch_of(0..7);
+    let away = key("node", 11).public();
+    resolve(&mut log, Resolution::Withdraw(away), &[3]).unwrap();
+    log.end_block_of(0);
+    assert!(log.state.passed_slots(&away).is_some());
+    let sign_and_wait = |log: &mut Log| {
         let target = Target::Unreadable { partition: FIRST, begun_ms: log.now.time_ms, batches: (0..2).into() };
         log.epoch_of(0..12);
-        assert!(exclude(&mut log, target, 3).is_err(), "given up after its owners came back");
-    }
+        exclude(log, target, 3).map(drop)
+    };
+    assert_eq!([sign_and_wait(&mut log), sign_and_wait(&mut log)], [Err(Rejection::Expired), Ok(())]);
+}
+
+mod open_bugs {
+    use super::*;
 
     /// D13. Members name the first 1,024, and the records that name the rest end at the boundary.
     #[test]
