@@ -18,10 +18,11 @@ pub fn alarms(network: &Network, current: &Snapshot, roll: &RollCall, tallies: &
     }
     alarms.extend(standstill(current).map(|it| format!("Alarm: {it}.")));
     let nodes = state.roster().nodes().map(|node| &node.id);
-    let keepers = list(nodes.filter(|id| !is_there(id) && may_have_fragments(state, id)));
+    let keepers =
+        list(nodes.filter(|id| !is_there(id) && !state.roster().is_revoked(id) && may_have_fragments(state, id)));
     if !alarms.is_empty() && !keepers.is_empty() {
         alarms.push(format!(
-            "These nodes are missing, and have fragments of archived trips. Keep their disks, and start them again: {keepers}."
+            "These nodes are missing, and may have fragments of archived trips. Keep their disks, and start them again: {keepers}."
         ));
     }
     let council = state.council().members(network);

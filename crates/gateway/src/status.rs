@@ -89,8 +89,7 @@ pub async fn health(gateway: State<Arc<Gateway>>) -> Json<Value> {
     let probe = async |node: PublicKey| {
         let health = gateway.call(&node, Probe, PATIENCE).await.ok();
         let word = json!(health.map(|health| json!({"behind_ms": age(health.tip).as_millis() as u64})));
-        (health.is_some() || !has_left(network, state, &node) || may_have_fragments(state, &node))
-            .then(|| (node.to_string(), word))
+        (health.is_some() || !has_left(network, state, &node)).then(|| (node.to_string(), word))
     };
     let nodes =
         Value::from_iter(join_all(state.roster().nodes().map(|node| probe(node.id))).await.into_iter().flatten());
