@@ -62,7 +62,11 @@ pub async fn run_tapped(folder: Folder, tap: Arc<dyn Tap>) -> Result<Infallible,
 }
 
 async fn serve(folder: Folder, tap: Arc<dyn Tap>, running_since_ms: Option<u64>) -> Result<Infallible, NodeError> {
-    let mut lock = lock(&folder).await?;
+    let mut lock = tokio::select! {
+        biased;
+        lock = lock(&folder) => lock?,
+        never = status::serve_while_waiting(&folder) => match never {},
+    };
     // Every link is a file, and the usual soft limit is lower than the links that strangers alone may hold.
     let most = getrlimit(Resource::Nofile).maximum;
     _ = setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most });

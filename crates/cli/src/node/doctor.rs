@@ -61,10 +61,12 @@ pub async fn examine(folder: &Folder, patience: Duration, output: Output) -> Res
     let mut chart = Chart { output, failed: 0 };
     chart.say("key", key(folder));
     let (config, network) = (chart.note("settings", settings(folder)), chart.note("charter", charter(folder)));
-    let mut health = None;
+    // A node that waits for its data answers nobody, and no router is to blame.
+    let (mut health, is_waiting) = (None, folder.is_locked() && data(folder).is_err());
     if let Some(config) = &config {
         chart.say("disk", disk(folder));
         match folder.is_locked() {
+            true if is_waiting => {}
             true => health = chart.note("ports", answers(folder, config, patience).await),
             false => chart.say("ports", ports(config)),
         }
@@ -78,7 +80,7 @@ pub async fn examine(folder: &Folder, patience: Duration, output: Output) -> Res
         }
         if let Some(current) = current {
             chart.say("clock", clock(&current));
-            if let Some(config) = config.filter(|_| folder.is_locked()) {
+            if let Some(config) = config.filter(|_| folder.is_locked() && !is_waiting) {
                 chart.say("reached", reached(folder, &client).await);
                 if config.council_ports.is_some() {
                     chart.say("council", council(&config, &client, health).await);

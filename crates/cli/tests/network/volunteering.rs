@@ -62,6 +62,30 @@ fn a_node_near_its_limit_hands_over_its_seat_and_its_page_says_why() {
 }
 
 #[test]
+fn a_node_runs_while_its_pages_port_is_taken_and_has_a_page_while_it_waits_for_its_data() {
+    let (network, _) = loaded("--nodes 4 --grace 10m", 50);
+    let folder = folders(network.dir()).unwrap().swap_remove(0);
+    let usual = folder.config().unwrap();
+    let status = SocketAddr::new(usual.listens_on().ip(), usual.listens_on().port() + 3);
+    let is_healthy = |is: u8| get(status, "/metrics").contains(&format!("\nledgerline_healthy {is}\n"));
+    network.kill(&[0]);
+    folder.configure(&Config { status: Some(status), gateway: None, ..usual }).unwrap();
+    let squatter = std::net::TcpListener::bind(status).unwrap();
+    network.restart();
+    eventually("it says so", || !logged(&network, [0], "cannot serve the status page").is_empty());
+    drop(squatter);
+    eventually("it is healthy", || is_healthy(1));
+
+    let (seats, aside) = (network.data(0).join("seats"), network.dir().join("aside"));
+    fs::rename(&seats, &aside).unwrap();
+    eventually("its page says so", || get(status, "/").contains("It waits for a disk") && is_healthy(0));
+    let findings = doctor(&network, 0);
+    assert!(!finding(&findings, "disk").0 && !findings.lines.iter().any(|it| it.to_string().contains("router")));
+    fs::rename(aside, seats).unwrap();
+    eventually("it is healthy again", || is_healthy(1));
+}
+
+#[test]
 fn a_node_without_room_for_uploads_hands_over_its_seat_though_no_write_fails() {
     let network = Cooperative::up("--nodes 5 --committee 4 --grace 2s");
     let index = network.members(0)[0];

@@ -27,6 +27,12 @@ pub(super) struct Findings {
 type Sentence = (&'static str, bool);
 
 impl Condition {
+    pub fn waiting() -> Self {
+        let words =
+            "It waits for a disk to be mounted, or files to be put back. Run ledgerline node doctor, which names them.";
+        Self { words: words.into(), is_good: false }
+    }
+
     /// Why a node stands aside never hides whether it is still needed, nor the other way round.
     pub fn of(node: &Node, current: &Snapshot, findings: Findings) -> Self {
         let cause = cause(node, &current.state);

@@ -3,27 +3,33 @@
 mod condition;
 mod page;
 
+use std::convert::Infallible;
 use std::fmt::Write;
+use std::future::ready;
+use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Router;
-use axum::extract::State;
-use axum::http::header::CONTENT_TYPE;
-use axum::response::Html;
+use axum::http::header::{CONNECTION, CONTENT_TYPE};
 use axum::routing::get;
-use ledgerline_client::{age, has_stopped};
+use ledgerline_client::{Backoff, age, has_stopped};
 use ledgerline_fragments::Fragments;
 use ledgerline_jobs::Jobs;
 use ledgerline_ledger::{PartitionId, Ranges, Snapshot};
 use ledgerline_messages::fragments::Tally;
 use ledgerline_messages::wire::Inventory;
-use ledgerline_node_core::{Node, NodeError};
+use ledgerline_node_core::{Folder, Node, NodeError};
 use ledgerline_seat::Seating;
 use tokio::net::TcpListener;
+use tokio::time::sleep;
 
 use self::condition::{Condition, Findings};
 use crate::dispatch::Parts;
 use crate::{blocking, lock};
+
+/// How often a node that is starting looks whether it has to wait.
+const LOOK: Duration = Duration::from_secs(1);
 
 /// The node at one moment.
 struct Status {
@@ -31,7 +37,8 @@ struct Status {
     network: String,
     condition: Condition,
     figures: Vec<Figure>,
-    seats: Vec<Post>,
+    /// Unless they are unknown.
+    seats: Option<Vec<Post>>,
 }
 
 /// One metric. Its name ends in its unit, and in `_total` if it only grows.
@@ -80,12 +87,50 @@ impl Subject {
 /// Serves `/` and `/metrics`, if the settings say where.
 pub(crate) async fn serve(subject: Subject) -> Result<(), NodeError> {
     let Some(address) = subject.node.config.status else { return Ok(()) };
-    let listener = TcpListener::bind(address).await.map_err(|error| NodeError::Listen(address, error))?;
-    let page = async |State(subject)| Html(Status::of(&subject).await.page());
-    let metrics =
-        async |State(subject)| ([(CONTENT_TYPE, "text/plain; version=0.0.4")], Status::of(&subject).await.metrics());
-    let routes = Router::new().route("/", get(page)).route("/metrics", get(metrics)).with_state(subject);
-    match ledgerline_gateway::http::serve(listener, routes).await {}
+    let status = move || {
+        let subject = subject.clone();
+        async move { Status::of(&subject).await }
+    };
+    match serve_at(address, status).await {}
+}
+
+/// The same for a node that waits for its data, and so has none of its parts.
+pub(crate) async fn serve_while_waiting(folder: &Folder) -> Infallible {
+    loop {
+        sleep(LOOK).await;
+        if let (Ok(Some(_)), Ok(Some(address))) = (folder.awaited_disk(), folder.config().map(|it| it.status)) {
+            let id = folder.id().map(|it| it.to_string()).unwrap_or_default();
+            let network = folder.network().map(|it| it.id().to_string()).unwrap_or_default();
+            let status = move || {
+                let (id, network) = (id.clone(), network.clone());
+                ready(Status { id, network, condition: Condition::waiting(), figures: Vec::new(), seats: None })
+            };
+            return serve_at(address, status).await;
+        }
+    }
+}
+
+/// A port that is taken costs only the page. No connection is kept open, since the next answer may be another server's.
+async fn serve_at<F>(address: SocketAddr, status: impl Fn() -> F + Clone + Send + Sync + 'static) -> Infallible
+where
+    F: Future<Output = Status> + Send,
+{
+    let mut pause = Backoff::from_millis(1000, 60_000);
+    let listener = loop {
+        match TcpListener::bind(address).await {
+            Ok(listener) => break listener,
+            Err(error) => tracing::warn!(%address, %error, "cannot serve the status page"),
+        }
+        pause.wait().await;
+    };
+    let answer = |kind: &'static str, render: fn(&Status) -> String| {
+        let status = status.clone();
+        get(move || async move { ([(CONTENT_TYPE, kind), (CONNECTION, "close")], render(&status().await)) })
+    };
+    let routes = Router::new()
+        .route("/", answer("text/html; charset=utf-8", Status::page))
+        .route("/metrics", answer("text/plain; version=0.0.4", Status::metrics));
+    ledgerline_gateway::http::serve(listener, routes).await
 }
 
 impl Status {
@@ -105,7 +150,13 @@ impl Status {
         let value = Some(shortage.map_or(0, |it| it.bytes) as f64);
         figures.push(Figure { name: "disk_lacking_bytes", meaning: "Disk that it lacks for derived data", value });
         figures.extend(archive_figures(node, &current, fragments));
-        Self { id: node.id().to_string(), network: node.network().id().to_string(), condition, figures, seats }
+        Self {
+            id: node.id().to_string(),
+            network: node.network().id().to_string(),
+            condition,
+            figures,
+            seats: Some(seats),
+        }
     }
 
     fn metrics(&self) -> String {

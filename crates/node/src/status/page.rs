@@ -8,9 +8,10 @@ impl Status {
     pub(super) fn page(&self) -> String {
         let Self { id, network, condition: Condition { words: condition, is_good }, figures, seats } = self;
         let figures: String = figures.iter().map(Figure::tile).collect();
-        let seats = match seats.iter().map(Post::row).collect::<String>() {
-            rows if rows.is_empty() => "<p>None at present.</p>".into(),
-            rows => format!("<table><tr><th>Partition<th>Committee<th>Padded rows<th>Shares</tr>{rows}</table>"),
+        let seats = match seats.as_ref().map(|seats| String::from_iter(seats.iter().map(Post::row))) {
+            None => "<p>Unknown.</p>".into(),
+            Some(rows) if rows.is_empty() => "<p>None at present.</p>".into(),
+            Some(rows) => format!("<table><tr><th>Partition<th>Committee<th>Padded rows<th>Shares</tr>{rows}</table>"),
         };
         let (mood, mark) = if *is_good { ("good", "All is well.") } else { ("bad", "Needs a look.") };
         format!(
