@@ -52,9 +52,11 @@ pub async fn status(options: &Options) -> anyhow::Result<()> {
     let small = Vec::from_iter(state.jobs().small_cities().cities.iter().map(|&at| &*schema.cities()[at as usize]));
     let turnout = state.turnout(home.network());
     let is_stopped = has_stopped(&current);
-    let roll =
-        async { if output.json && !is_stopped { RollCall::default() } else { roll_call(&client, &current).await } };
-    let (tallies, roll) = tokio::join!(tallies(client.follower(), state, TALLY), roll);
+    let tallies = tallies(client.follower(), state, TALLY).await;
+    let roll = match output.json && !is_stopped {
+        true => RollCall::default(),
+        false => roll_call(&client, &current, tallies.iter().flatten().any(|tally| tally.scarce > 0)).await,
+    };
     let record = |((it, stock), &tally)| partition_record(it, state.roster(), holders(it, state, &roll), stock, tally);
     let filling = state.filling(home.network(), current.tip.moment);
     output.record(&json!({
@@ -119,7 +121,8 @@ pub async fn status(options: &Options) -> anyhow::Result<()> {
 }
 
 /// Finds the councillors that cannot be dialled. While a block is overdue it calls all: a log that has stopped cannot say who is absent.
-async fn roll_call(client: &Client, current: &Snapshot) -> RollCall {
+/// So it does while fragments are scarce, since no registration waits for a leaver that has some.
+async fn roll_call(client: &Client, current: &Snapshot, are_scarce: bool) -> RollCall {
     let is_overdue = !is_current(current);
     let patience = if is_overdue { ROLL_CALL } else { GLANCE };
     let probe = async |peer: Peer| match wire::call(client.follower().endpoint(), peer, Probe, patience).await {
@@ -127,7 +130,7 @@ async fn roll_call(client: &Client, current: &Snapshot) -> RollCall {
         reply => is_overdue.then_some((peer.key, reply.is_ok())),
     };
     let everybody = || current.state.roster().nodes().filter_map(|node| client.follower().peer(&node.id)).collect();
-    let peers = if is_overdue { everybody() } else { client.follower().council() };
+    let peers = if is_overdue || are_scarce { everybody() } else { client.follower().council() };
     let answered = join_all(peers.into_iter().map(probe)).await.into_iter().flatten().collect();
     RollCall::complete(client.follower(), current, answered, patience).await
 }

@@ -58,7 +58,8 @@ impl Alarms {
 
 impl Alarm<'_> {
     /// Waits until the log has news of many slots or gives the member other objects, or has stopped, or the owners of many have lost fragments.
-    pub async fn ring(mut self, replica: &Replica) {
+    /// While an object is out of reach any change may be news: a last owner's return, or that it is given up.
+    pub async fn ring(mut self, replica: &Replica, has_unreadable: bool) {
         let (member, before) = (self.member, self.before);
         let mut seen = (before.draw(), before.slots().clone());
         let has_news = |now: &Arc<Snapshot>| {
@@ -79,7 +80,7 @@ impl Alarm<'_> {
         };
         let stands_still = async {
             sleep_until(self.began + rest.max(STANDSTILL)).await;
-            while !self.was_old && !has_stopped(&replica.current()) {
+            while !has_unreadable && !self.was_old && !has_stopped(&replica.current()) {
                 sleep(STANDSTILL / 5).await;
             }
         };

@@ -105,6 +105,11 @@ impl Fragments {
         lock(&self.tallies).iter().map(|(&partition, &latest)| (partition, aged(latest))).collect()
     }
 
+    /// Whether those have found an object that cannot be read.
+    pub fn has_unreadable(&self) -> bool {
+        lock(&self.tallies).values().any(|(tally, _)| tally.out_of_reach > 0)
+    }
+
     fn hour(&self) -> Duration {
         Duration::from_millis(self.node.network().parameters().archive_hour_ms()).max(SHORTEST_HOUR)
     }

@@ -47,7 +47,7 @@ pub(crate) async fn run(fragments: &Fragments) {
         let period_ms = period.as_millis() as u64;
         let wait_ms = period_ms - (now_ms() + period_ms - (period_ms as f64 * place) as u64) % period_ms;
         let wait = if began.elapsed() < period { Duration::from_millis(wait_ms) } else { period / 16 };
-        let is_alarmed = timeout(wait, alarms.ring(node.replica())).await.is_ok();
+        let is_alarmed = timeout(wait, alarms.ring(node.replica(), fragments.has_unreadable())).await.is_ok();
         stagger = if is_alarmed { STAGGER.min(period / 8) } else { Duration::ZERO };
     }
 }

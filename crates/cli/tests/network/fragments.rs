@@ -169,6 +169,12 @@ fn an_object_is_read_when_every_node_stands_aside_and_when_no_fragment_is_with_i
         standing(&network)["fewest_fragments"].as_u64().is_some_and(|it| it < 256)
     });
     assert_eq!((copy(&network, "strayed"), &standing(&network)["unreadable_objects"]), (before, &json!(0)));
+
+    network.kill(&[0, 1, 2, 3, 4]);
+    network.local("start", &members.iter().map(|index| format!("{index} ")).collect::<String>()).ok();
+    eventually("it is out of reach", || standing(&network)["unreadable_objects"] == 1);
+    network.restart();
+    eventually("it is within reach again", || standing(&network)["unreadable_objects"] == 0);
 }
 
 #[test]

@@ -144,7 +144,7 @@ impl Status {
             }
         }
         let has_lost_shares = seats.iter().any(|seat| seat.shares == Shares::Lost);
-        let has_unreadable = fragments.tallies().values().any(|tally| tally.out_of_reach > 0);
+        let has_unreadable = fragments.has_unreadable();
         let condition = Condition::of(node, &current, Findings { shortage, has_lost_shares, has_unreadable });
         let mut figures = figures(node, &current, &seats, stock);
         let value = Some(shortage.map_or(0, |it| it.bytes) as f64);
