@@ -1,6 +1,6 @@
 //! When the archive's [`Slots`] are dealt. A network that has never drafted an object has none, and spends one byte on them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -32,14 +32,6 @@ pub(crate) struct Slotting {
     absent_ms: BTreeMap<PublicKey, u64>,
     /// The last word of each node that has been short of disk.
     rooms: BTreeMap<PublicKey, SlotRoom>,
-}
-
-/// When the groups last had cause to count the fragments again, before they give any object up.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Recount {
-    time_ms: u64,
-    /// The revoked nodes that have given such cause. Each can do so once, or a liar could void every petition.
-    nodes: BTreeSet<PublicKey>,
 }
 
 impl State {
@@ -74,22 +66,14 @@ impl State {
 
     /// Whether signatures for unreadable objects still count, if the first was given at some time.
     pub fn trusts_count(&self, begun_ms: u64, now: Moment) -> bool {
-        Target::is_current(begun_ms, now) && begun_ms >= self.fifth.recount.time_ms
+        Target::is_current(begun_ms, now) && begun_ms >= self.fifth.recount_ms
     }
 
     /// Signers allow for all that a silent node may have, unless it is revoked. Under earlier rules they allowed only for owners.
     pub(super) fn note_return(&mut self, entry: &Entry, now: Moment) {
-        let keeper = match entry {
-            Entry::Node { contact, .. } => Some(contact.signer).filter(|id| self.passed_slots(id).is_some()),
-            Entry::HandedOn(word) => Some(word.signer),
-            _ => None,
-        };
-        let returned = keeper.filter(|id| self.roster.is_revoked(id) && !self.fifth.recount.nodes.contains(id));
-        if returned.is_some() || (entry.is_upgrade() && self.has(Feature::KeptSlots) && self.has_slots()) {
-            let recount = Arc::make_mut(&mut self.fifth.recount);
-            recount.nodes.retain(|id| self.roster.node(id).is_some());
-            recount.nodes.extend(returned);
-            recount.time_ms = now.time_ms;
+        let is_return = matches!(entry, Entry::HandedOn(word) if self.roster.is_revoked(&word.signer));
+        if is_return || (entry.is_upgrade() && self.has(Feature::KeptSlots) && self.has_slots()) {
+            self.fifth.recount_ms = now.time_ms;
         }
     }
 

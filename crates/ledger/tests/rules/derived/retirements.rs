@@ -436,13 +436,14 @@ fn signatures_for_an_unreadable_object_do_not_count_once_a_revoked_owner_is_back
     (4..12).for_each(|node| _ = log.apply(&log.join(node, 0)).unwrap());
     log.wait(EPOCH_MS / 4);
     log.epoch_of(0..7);
-    let away = key("node", 11).public();
-    resolve(&mut log, Resolution::Withdraw(away), &[3]).unwrap();
+    let away = key("node", 11);
+    resolve(&mut log, Resolution::Withdraw(away.public()), &[3]).unwrap();
     log.end_block_of(0);
-    assert!(log.state.passed_slots(&away).is_some());
+    let word = Entry::HandedOn(Signed::new(&log.network, &away, log.state.passed_slots(&away.public()).unwrap()));
     let sign_and_wait = |log: &mut Log| {
         let target = Target::Unreadable { partition: FIRST, begun_ms: log.now.time_ms, batches: (0..2).into() };
-        log.epoch_of(0..12);
+        log.wait(1000);
+        _ = log.apply(&word);
         exclude(log, target, 3).map(drop)
     };
     assert_eq!([sign_and_wait(&mut log), sign_and_wait(&mut log)], [Err(Rejection::Expired), Ok(())]);
