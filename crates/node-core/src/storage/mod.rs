@@ -131,8 +131,8 @@ fn read_manifest(
     lacks: &mut Lacks,
 ) -> Result<Option<Manifest>, FileError> {
     let node = folder.dir()?;
-    let (data, was_noted) = (Part::open(node, DATA)?, earlier::was_mounted(node)?);
-    if (disk.is_some() || was_noted) && !data.as_ref().is_some_and(|it| it.is_mounted) {
+    let data = Part::open(node, DATA)?;
+    if (disk.is_some() || earlier::was_mounted(node)?) && !data.as_ref().is_some_and(|it| it.is_mounted) {
         lacks.add(DATA, UNMOUNTED);
         return Ok(None);
     }
@@ -145,7 +145,8 @@ fn read_manifest(
         // Rot, or a crash while it was written. Neither is a sign that anything has moved.
         Found::Damaged => Ok(Some(Manifest::new())),
         Found::Absent => {
-            let is_new_disk = is_blank_disk(&data.dir)? && disk.map_or(!was_noted, |known| *known != data.birth);
+            let is_another = disk.map_or(earlier::is_another_disk(node, &data.dir)?, |known| *known != data.birth);
+            let is_new_disk = is_another && is_blank_disk(&data.dir)?;
             if !(is_new_disk || !has_run(node)? || earlier::left(folder, &data.dir, is_on_record)?) {
                 lacks.add(&format!("{DATA}/{MANIFEST}"), "is missing, and so may be any part that it listed");
             }

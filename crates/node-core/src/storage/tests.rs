@@ -412,6 +412,21 @@ async fn a_backup_from_before_the_manifest_is_taken_and_a_log_that_was_written_a
     machine.start().await;
 }
 
+#[test]
+fn a_disk_is_another_than_the_one_that_an_earlier_release_noted_only_if_it_was_made_since() {
+    let machine = Machine::earlier();
+    let (node, data) = (Dir::open(&machine.own("")).unwrap(), Dir::open(&machine.data("")).unwrap());
+    let made = machine.data("").metadata().unwrap().created().unwrap();
+    let note = |name, at| fs::File::create(machine.own(name)).unwrap().set_modified(at).unwrap();
+    note("data-is-mounted", made - LOOK);
+    assert!(earlier::is_another_disk(&node, &data).unwrap());
+    note("data-was-emptied", made + LOOK);
+    assert!(!earlier::is_another_disk(&node, &data).unwrap());
+    fs::remove_file(machine.own("data-was-emptied")).unwrap();
+    note("data-is-mounted", made + LOOK);
+    assert!(!earlier::is_another_disk(&node, &data).unwrap());
+}
+
 #[tokio::test]
 async fn while_an_earlier_program_may_run_its_seats_and_terms_are_its_own_affair() {
     let machine = Machine::earlier();

@@ -4,7 +4,7 @@ use std::fs;
 use std::os::unix::fs::symlink;
 use std::path::PathBuf;
 use std::process::{Child, Command};
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use ledgerline_cli::local::{self, folders};
 use ledgerline_client::{Client, files};
@@ -19,6 +19,8 @@ use super::FORMAT;
 use crate::handoffs::names_in;
 use crate::harness::{PROGRAM, eventually, in_time};
 use crate::recorded::Recorded;
+
+const HOUR: Duration = Duration::from_secs(3600);
 
 /// This program, started on a folder with the stand-in beside it.
 struct Supervisor {
@@ -78,6 +80,24 @@ fn folders_stay_open_to_the_previous_release_until_a_quorum_of_the_council_has_c
         _ = in_time("the log has the upgrade", client.submit(&upgrade)).await;
     });
     eventually("those three have switched", || old.formats() == [FORMAT, FORMAT, FORMAT, 8]);
+}
+
+#[test]
+fn before_the_switch_an_old_copy_is_taken_and_a_log_that_was_written_since_this_release_came_is_not() {
+    for rules in [Rules::FIRST, Rules(2)] {
+        let [old, copy] = [(); 2].map(|()| Recorded::unpack_under(rules, "verdict"));
+        let node = folders(old.network.dir()).unwrap().swap_remove(0);
+        node.accept_data().unwrap();
+        fs::remove_dir_all(node.data()).unwrap();
+        let mut put_back = Command::new("cp");
+        assert!(put_back.arg("-r").arg(copy.network.data(0)).arg(node.data()).status().unwrap().success());
+
+        let ended = UNIX_EPOCH + Duration::from_millis(old.replay().tip.moment.unix_ms());
+        for (installed, waits) in [(ended + HOUR, false), (ended - HOUR, true)] {
+            fs::File::open(node.path().join("mounts")).unwrap().set_modified(installed).unwrap();
+            assert_eq!(Folder::new(node.path().into()).awaited_disk().unwrap().is_some(), waits);
+        }
+    }
 }
 
 #[test]
