@@ -12,7 +12,7 @@ use ledgerline_net::{BoxFuture, CallError, Cap, Config, Endpoint, Host, Peer, St
 use ledgerline_sharing::Seed;
 use tokio::io::AsyncReadExt;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
-use tokio::sync::mpsc;
+use tokio::sync::{RwLock, mpsc};
 use tokio::time::{sleep, timeout};
 
 const MB: usize = 1 << 20;
@@ -43,6 +43,8 @@ struct Echo {
     inbox: mpsc::UnboundedSender<(PublicKey, Bytes)>,
     begun: AtomicUsize,
     hanging: AtomicUsize,
+    /// No request is answered while somebody writes.
+    gate: RwLock<()>,
 }
 
 struct Hanging(Arc<Echo>);
@@ -72,9 +74,10 @@ impl Host for Echo {
             if request == HANG {
                 self.begun.fetch_add(1, SeqCst);
                 self.hanging.fetch_add(1, SeqCst);
-                let _hanging = Hanging(self);
+                let _hanging = Hanging(self.clone());
                 std::future::pending::<()>().await;
             }
+            drop(self.gate.read().await);
             request
         })
     }
@@ -123,7 +126,15 @@ impl Server {
 
 fn echo() -> (Arc<Echo>, mpsc::UnboundedReceiver<(PublicKey, Bytes)>) {
     let (sender, inbox) = mpsc::unbounded_channel();
-    (Arc::new(Echo { inbox: sender, begun: AtomicUsize::new(0), hanging: AtomicUsize::new(0) }), inbox)
+    (
+        Arc::new(Echo {
+            inbox: sender,
+            begun: AtomicUsize::new(0),
+            hanging: AtomicUsize::new(0),
+            gate: RwLock::default(),
+        }),
+        inbox,
+    )
 }
 
 #[tokio::test]
@@ -275,11 +286,13 @@ async fn a_repair_leaves_a_job_more_of_the_line_than_their_weights_would() {
 async fn a_reply_to_a_node_is_of_its_requests_class() {
     let server = Server::start(Config { upload: 400_000.try_into().ok(), ..Config::default() });
     let (node, mut calls) = (Endpoint::client(&key(NODE)), tokio::task::JoinSet::new());
+    let gate = server.host.gate.write().await;
     for class in [[Class::Background; 20], [Class::Control; 20]].concat() {
         let node = node.clone();
         calls.spawn(async move { (class, node.call_as(server.peer, class, pattern(10_000)).await.unwrap()) });
         until(|| server.endpoint.traffic().received >= 10_000 * calls.len() as u64).await;
     }
+    drop(gate);
     assert_eq!(calls.join_all().await.pop(), Some((Class::Background, pattern(10_000))));
 }
 

@@ -1,6 +1,8 @@
 //! Starting a node, and keeping its parts running.
 
 use std::convert::Infallible;
+use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -28,7 +30,7 @@ use ledgerline_repair::Keeping;
 use ledgerline_seat::Seating;
 use ledgerline_tasks::Tasks;
 
-/// A process that was just killed holds its folder for a moment longer.
+/// A process that was just killed holds its folder and its port for a moment longer, and may let go of either first.
 const LOCK_TRIES: u32 = 500;
 const LOCK_PAUSE: Duration = Duration::from_millis(20);
 const LOCK_LOOK: Duration = Duration::from_secs(10);
@@ -80,7 +82,7 @@ async fn serve(folder: Folder, tap: Arc<dyn Tap>, running_since_ms: Option<u64>)
     let node = patiently(async || Node::open(folder.clone(), dispatch.clone(), tap.clone(), running_since_ms)).await?;
     node.tap.started(&node);
     let address = node.config.listens_on();
-    let listener = Listener::bind(address).await.map_err(|error| NodeError::Listen(address, error))?;
+    let listener = listen(address).await.map_err(|error| NodeError::Listen(address, error))?;
 
     let seating = Arc::new(Seating::new(node.clone()));
     let workers = Tasks::new(node.clone(), node.tap.conduct());
@@ -166,6 +168,16 @@ async fn serve_browsers(node: Arc<Node>) -> Result<(), NodeError> {
     let Some(address) = node.config.gateway else { return Ok(()) };
     let listener = TcpListener::bind(address).await.map_err(|error| NodeError::Listen(address, error))?;
     match ledgerline_gateway::serve(listener, node).await {}
+}
+
+async fn listen(address: SocketAddr) -> io::Result<Listener> {
+    for _ in 0..LOCK_TRIES {
+        match Listener::bind(address).await {
+            Err(error) if error.kind() == io::ErrorKind::AddrInUse => tokio::time::sleep(LOCK_PAUSE).await,
+            bound => return bound,
+        }
+    }
+    Listener::bind(address).await
 }
 
 /// Claims the folder, and waits until its data is there.

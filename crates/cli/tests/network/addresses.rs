@@ -18,6 +18,26 @@ use crate::harness::{Cooperative, DEADLINE, PROGRAM, eventually, in_time};
 use crate::log::connect;
 use crate::trips::{Row, UNGUARDED, totals};
 
+#[test]
+fn a_node_starts_though_its_port_is_let_go_of_after_its_folder() {
+    let network = Cooperative::up("--nodes 4 --committee 4");
+    let node = folders(network.dir()).unwrap().swap_remove(0);
+    let (killed, mut port) = (node.last_pid(), None);
+    network.kill(&[0]);
+    eventually("the port is free", || {
+        port = TcpListener::bind(node.peer().unwrap().address).ok();
+        port.is_some()
+    });
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            eventually("another process has the folder", || node.last_pid() != killed);
+            std::thread::sleep(Duration::from_millis(500));
+            drop(port);
+        });
+        network.restart();
+    });
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_node_that_has_moved_learns_its_address_from_others_or_from_its_name() {
     let network = Cooperative::up(&format!("{UNGUARDED} --nodes 4 --committee 4"));
