@@ -15,6 +15,6 @@ We had [turned down](../archive-off-by-default.md) the lapse of a petition at an
 The committee's signature within 55 s was not built. It would add only the cases in the status line, which take a lying group.
 
 **Test.** `signatures_for_an_unreadable_object_do_not_count_once_a_revoked_owner_is_back_but_it_can_void_them_only_once`, in `rules/derived/retirements.rs`. It takes the place of the test that was expected to fail, in which the absent were not revoked.
-No honest group signs in that case any more, which `archive/strays.rs` shows.
+No honest group signs in that case any more, which `archive/strays.rs` shows. What is left has an `open_bugs` test.
 
 **Cost.** The groups may have to sign again.

@@ -19,4 +19,7 @@ Two leads were of the same kind:
 
 **Tests.** `ledger/tests/rules/slots.rs` has committees of 4 and 13, and the switch from rules 4. `archive/tests/archive/strays.rs` has 5 to 800 nodes, with liars. `network/fragments.rs` has real nodes that stand aside, and the leaver that stops.
 
-**Cost.** A new entry, and a new request to owners. A read that succeeds among the owners makes the same calls as before, and one that fails makes one more to each node. A dead node that had slots must be revoked before objects that it could save are given up.
+On real nodes the archive was also read, and `exclude --unreadable` refused, with five of six at `monthly_gb`, and with every fragment on two leavers, first stopped and then running.
+A network that rules 4 had brought into the bug's state gave its count after `local upgrade`. Its nodes had no room to exchange fragments, so its owners had only 362, and `status` said so.
+
+**Cost.** Among seven nodes, in one run each on a busy machine, the median of nine whole copies of six objects took 227 ms, and 194 before. `status` took 23 ms, and 17 before; with `--json` both took 18. A new entry, and a new request to owners. A read that succeeds among the owners makes the same calls as before, and one that fails makes one more to each node. A dead node that had slots must be revoked before objects that it could save are given up.

@@ -452,6 +452,21 @@ fn signatures_for_an_unreadable_object_do_not_count_once_a_revoked_owner_is_back
 mod open_bugs {
     use super::*;
 
+    /// AR4. The log does not hear of a revoked owner until it has handed on, and a lying group does not count again.
+    #[test]
+    #[should_panic(expected = "given up after its owner came back")]
+    fn signatures_for_an_unreadable_object_do_not_count_while_a_revoked_owner_is_handing_on() {
+        let (mut log, _) = retired();
+        (4..12).for_each(|node| _ = log.apply(&log.join(node, 0)).unwrap());
+        log.wait(EPOCH_MS / 4);
+        log.epoch_of(0..7);
+        resolve(&mut log, Resolution::Withdraw(key("node", 11).public()), &[3]).unwrap();
+        let target = Target::Unreadable { partition: FIRST, begun_ms: log.now.time_ms, batches: (0..2).into() };
+        log.wait(1000);
+        _ = log.apply(&log.join(11, log.state.position().0));
+        assert!(exclude(&mut log, target, 3).is_err(), "given up after its owner came back");
+    }
+
     /// D13. Members name the first 1,024, and the records that name the rest end at the boundary.
     #[test]
     #[should_panic(expected = "some of them count as new")]
