@@ -234,10 +234,35 @@ test("a driver who leaves during a later part is told how many trips were not sa
   const again = await reopened(page);
   const news = again.getByText("it saved 64 trips");
   assert.match((await news.textContent())!, /86 more were not saved. Send the same file again/);
+  await again.reload();
+  await see(again, "it saved 64 trips");
   await pick(again, `${stage.network.dir}/150.zip`);
   await press(again, "Contribute 86 new trips");
   await see(again, "86 trips saved");
   assert.equal(await news.count(), 0);
+});
+
+test("a sending counts only its own trips as saved so far", async () => {
+  const page = await joined();
+  await send(page, 2);
+  await see(page, "2 trips saved");
+  await pick(page, stage.network.write("5.zip", uberExport("Miami", 5).zip));
+  await sendDelayed(page, () => press(page, "Contribute 3 new trips"));
+  assert.equal(await page.getByText("saved so far").count(), 0);
+});
+
+test("a sending that never got through is mentioned when the page is next opened, until that is hidden", async () => {
+  const page = await joined();
+  await pick(page, stage.network.write("5.zip", uberExport("Miami", 5).zip));
+  await see(page, "Contribute 5 trips");
+  await page.context().setOffline(true);
+  await press(page, "Contribute 5 trips");
+  await see(page, "The network cannot be reached");
+  assert.equal(await page.getByText("sending was stopped").count(), 0);
+  const next = await reopened(page);
+  await see(next, "Your sending was stopped before anything was sent");
+  await press(next, "Hide this");
+  await next.getByText("sending was stopped").waitFor({ state: "detached" });
 });
 
 test("a phone whose clock is two hours out takes trips back", async () => {

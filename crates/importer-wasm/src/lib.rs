@@ -1,4 +1,5 @@
-//! The importer, as `web/src/trips/importer.ts` calls it. An instance holds one export.
+//! The importer, as `web/src/trips/importer.ts` calls it. An instance holds one export. It also reads a study's file
+//! for the researcher's page.
 //!
 //! The page asks for [`room`], writes a request in JSON there, followed by any files, and calls [`respond`]. It finds the
 //! response, in JSON, at [`response`].
@@ -7,8 +8,8 @@
 
 use std::cell::RefCell;
 
-use ledgerline_query::Schema;
-use ledgerline_trips::import::{Form, ImportError, Opened, Said, Sitting};
+use ledgerline_query::{Schema, StudyFile};
+use ledgerline_trips::import::{Contents, Form, ImportError, Opened, Said, Sitting};
 use serde::{Deserialize, Serialize};
 
 thread_local! {
@@ -24,6 +25,12 @@ enum Request {
         files: Vec<(String, usize)>,
         sheet: Option<String>,
     },
+    Contents {},
+    /// `today` counts the days since 1970.
+    Study {
+        text: String,
+        today: u32,
+    },
     Read {
         said: Said,
         cities: Vec<String>,
@@ -36,7 +43,9 @@ enum Request {
 #[serde(rename_all = "snake_case")]
 enum Response<'a> {
     Headings(&'a [String]),
+    Contents(Contents<'a>),
     Form(Box<Form<'a>>),
+    Study(StudyFile),
     /// One of these must be chosen.
     Sheets(Vec<String>),
     Refused(String),
@@ -77,6 +86,11 @@ fn serve<'a>(export: &'a mut Option<Sitting>, request: Request, mut bytes: &[u8]
             let file = |(name, length)| (name, bytes.split_off(..length).expect("the files follow").to_vec());
             let opened = Opened::new(files.into_iter().map(file).collect(), sheet.as_deref())?;
             Ok(Response::Headings(export.insert(Sitting::new(opened)?).header()))
+        }
+        Request::Contents {} => Ok(Response::Contents(export.as_ref().expect("it has been opened").contents())),
+        Request::Study { text, today } => {
+            let file = StudyFile::from_toml(&text).and_then(|it| it.heading.frame(today).map(|_| it));
+            Ok(file.map_or_else(|why| Response::Refused(why.to_string()), Response::Study))
         }
         Request::Read { said, cities, platforms, now_s } => {
             let export = export.as_mut().expect("it has been opened");

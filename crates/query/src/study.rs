@@ -9,13 +9,26 @@ use crate::{Answer, Every, Heading, NamedQuestion, Outputs, Question, Refusal, S
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct File {
-    saved: Option<[toml::Value; 2]>,
+    saved: Option<Dates>,
     sample: Option<String>,
     every: Option<Every>,
     from: Option<toml::Value>,
     runs: Option<u32>,
     #[serde(default)]
     question: Vec<Written>,
+}
+
+/// Given an array's type, the reader of TOML passes over any items beyond its length.
+#[derive(Deserialize)]
+#[serde(try_from = "Vec<toml::Value>")]
+struct Dates([toml::Value; 2]);
+
+impl TryFrom<Vec<toml::Value>> for Dates {
+    type Error = &'static str;
+
+    fn try_from(dates: Vec<toml::Value>) -> Result<Self, Self::Error> {
+        dates.try_into().map(Self).or(Err("saved has two dates, its first day and its last"))
+    }
 }
 
 #[derive(Deserialize)]
@@ -42,11 +55,12 @@ impl Written {
 }
 
 /// What a study's file says.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct StudyFile {
     /// The keys at its top.
     pub heading: Heading,
     /// Its questions, as yet without a frame.
+    #[serde(flatten)]
     pub study: Question,
 }
 
@@ -64,7 +78,7 @@ impl StudyFile {
             toml::Value::Datetime(date) => date.to_string(),
             other => other.type_str().into(),
         };
-        let heading = Heading { saved: saved.map(|dates| dates.map(text)), sample, every, from: from.map(text), runs };
+        let heading = Heading { saved: saved.map(|it| it.0.map(text)), sample, every, from: from.map(text), runs };
         let study = Question::Study(question.into_iter().map(Written::named).collect::<Result<_, _>>()?);
         Ok(Self { heading, study })
     }

@@ -52,6 +52,7 @@ fn a_mistake_in_a_heading_is_named() {
         ("saved = ['1/2/2024', '1/3/2024']", "each date"),
         ("saved = [2024-01-02T10:00:00, 2024-01-03]", "each date"),
         ("saved = [2024-01-02]", "line 1"),
+        ("saved = [2024-01-02, 2024-01-03, 2024-01-04]", "two dates"),
         ("every = 'day'", "`week` or `month`"),
         ("every = 'month'\nruns = 13", "to 12 for months"),
         ("every = 'week'\nfrom = 2041-12-01", "out of range"),

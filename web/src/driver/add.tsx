@@ -1,39 +1,56 @@
 // Choosing a file, and a sheet of it.
 
-import { useEffect, useState } from "preact/hooks";
+import { useEffect, useErrorBoundary, useState } from "preact/hooks";
 import { Refusal } from "../pool/trouble.ts";
 import { Courier } from "../saving/courier.ts";
-import { type Export, type Picked, Unusable, openExport } from "../trips/importer.ts";
+import { type Export, type Picked, Unusable, isTrap, openExport } from "../trips/importer.ts";
+import { usualSheet } from "../trips/remembering.ts";
+import { fetchImporter, newImporter } from "../ui/importing.ts";
 import { reworded, t } from "../ui/language.ts";
 import { Choice } from "../ui/parts.tsx";
 import { Doing, useLoaded, useWork } from "../ui/work.tsx";
-import { fetchImporter, newImporter } from "./importing.ts";
 import { Opened } from "./opened.tsx";
+import type { Wallet } from "./store.ts";
 import { type Own, driverOf } from "./wallet.ts";
 
 interface Chosen {
-  files: Picked[];
+  files: (Picked & { type: string })[];
   /** Those of a workbook that has several. */
   sheets?: string[];
   sheet?: string;
   opened?: Export;
 }
 
-const load = async (file: File) => ({ name: file.name, bytes: new Uint8Array(await file.arrayBuffer()) });
+const load = async (file: File) => ({
+  name: file.name,
+  type: file.type,
+  bytes: new Uint8Array(await file.arrayBuffer()),
+});
 
-function open(importer: WebAssembly.Instance, { files, sheet }: Chosen): Pick<Chosen, "sheets" | "opened"> {
-  try {
-    const found = openExport(importer, files, sheet || undefined);
-    return Array.isArray(found) ? { sheets: found } : { opened: found };
-  } catch (why) {
-    if (!(why instanceof Unusable)) throw why;
-    throw new Refusal(t("{0} cannot be used: {1}.", files[0].name, reworded(why.message)));
-  }
+function open(importer: WebAssembly.Instance, { files, sheet }: Chosen, { memories }: Wallet): Partial<Chosen> {
+  const found = openExport(importer, files, sheet || undefined);
+  if (!Array.isArray(found)) return { opened: found };
+  const usual = sheet === undefined ? usualSheet(memories, found) : undefined;
+  return { sheets: found, sheet: usual };
+}
+
+function whyUnusable(why: unknown, { files }: Chosen): string {
+  const picture = files.find(({ type }) => type.startsWith("image/") || type === "application/pdf");
+  if (picture)
+    return t("{0} is a picture or a PDF, which cannot be read. Choose a table with a row for each trip.", picture.name);
+  if (why instanceof Unusable) return t("{0} cannot be used: {1}.", files[0].name, reworded(why.message));
+  if (!isTrap(why)) return t("This page has failed: {0}", String(why));
+  return t(
+    "{0} could not be read to the end, perhaps for lack of memory. Nothing was sent. Try a shorter file.",
+    files[0].name,
+  );
 }
 
 export function Add(own: Own) {
   const [[chosen, setChosen], reading] = [useState<Chosen>(), useWork()];
   const [sending, setSending] = useState(false);
+  // A file is read again as each answer is drawn.
+  const [failure, forgetFailure] = useErrorBoundary(() => setSending(false));
   const [choices, setChoices] = useState(0);
   const recalled = useRecalled(own, choices);
   // The council's signature takes a slow phone a moment to check, which is best spent while its owner finds the file.
@@ -44,6 +61,7 @@ export function Add(own: Own) {
     input.value = "";
     if (files.length === 0) return;
     setChosen(undefined);
+    forgetFailure();
     setChoices(choices + 1);
     read(Promise.all(files.map(load)).then((files) => ({ files })));
   };
@@ -51,8 +69,15 @@ export function Add(own: Own) {
     reading.start(async ({ signal }) => {
       const [importer, next] = await Promise.all([newImporter(), coming]);
       if (signal.aborted) return;
-      setChosen(next);
-      setChosen({ ...next, ...open(importer, next) });
+      forgetFailure();
+      try {
+        setChosen(next);
+        const found = { ...next, ...open(importer, next, own.wallet) };
+        setChosen(found);
+        if (found.sheet && !found.opened) setChosen({ ...found, ...open(importer, found, own.wallet) });
+      } catch (why) {
+        throw new Refusal(whyUnusable(why, next));
+      }
     });
   return (
     <>
@@ -68,7 +93,9 @@ export function Add(own: Own) {
             onChange={(event) => pick(event.currentTarget)}
           />
         </label>
-        <Doing work={reading}>{t("Reading it…")}</Doing>
+        <Doing work={failure && chosen ? { ...reading, failure: whyUnusable(failure, chosen) } : reading}>
+          {t("Reading it…")}
+        </Doing>
         {chosen && <p class="faint picked">{chosen.files.map(({ name }) => name).join(", ")}</p>}
         {chosen?.sheets && !sending && (
           <Choice
@@ -86,7 +113,7 @@ export function Add(own: Own) {
           </p>
         )}
       </section>
-      {chosen?.opened && (
+      {chosen?.opened && !failure && (
         <Opened
           key={`${choices} ${chosen.sheet}`}
           {...own}

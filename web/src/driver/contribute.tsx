@@ -7,18 +7,16 @@ import { missing } from "../saving/missing.ts";
 import { paddedRows } from "../saving/row.ts";
 import { sift } from "../saving/sifting.ts";
 import { tolerated } from "../sharing/dealing.ts";
-import { type Trip, began, pay } from "../trips/trip.ts";
+import type { Trip } from "../trips/trip.ts";
 import { t } from "../ui/language.ts";
 import { Arrival } from "../ui/parts.tsx";
-import { money } from "../ui/words.ts";
 import { Doing, useWork } from "../ui/work.tsx";
+import { Changed, Lacked, Rivals } from "./differing.tsx";
 import { Overlaps } from "./overlaps.tsx";
 import { KeepReceipt } from "./receipts.tsx";
 import type { Wallet } from "./store.ts";
-import { note, settled } from "./unconfirmed.tsx";
-import { type Amend, type Own, driverOf } from "./wallet.ts";
-
-const MOST_LISTED = 5;
+import { begin, note, settled } from "./unconfirmed.tsx";
+import { type Own, driverOf } from "./wallet.ts";
 
 const steps = (): Record<Progress["step"], string> => ({
   recalling: t("Checking which trips you have sent before…"),
@@ -37,6 +35,9 @@ interface Sending {
   trips: Trip[];
   /** The driver, once it is known what they have saved. */
   recalled?: Driver;
+  /** Whether the trips rest on the driver's answers, and whether on guesses at the columns. */
+  isAnswered: boolean;
+  isGuessed: boolean;
   onSending(is: boolean): void;
   /** What is kept once a sending has begun. */
   withAnswers(wallet: Wallet): Wallet;
@@ -56,13 +57,31 @@ function sorted({ charter }: Own["pool"], driver: Driver | undefined, trips: Tri
   };
 }
 
-export function Contribute({ pool, wallet, amend, trips, recalled, onSending, withAnswers }: Own & Sending) {
+export function Contribute({
+  pool,
+  wallet,
+  amend,
+  trips,
+  recalled,
+  isAnswered,
+  isGuessed,
+  onSending,
+  withAnswers,
+}: Own & Sending) {
   const [corrected, setCorrected] = useState<Driver>();
   const known = corrected ?? recalled;
   const { offered, changed, lacked } = useMemo(() => sorted(pool, known, trips), [known, trips]);
   const fresh = offered.length;
   const repeated = trips.length - fresh - changed.length;
-  const [[progress, setProgress], [receipt, setReceipt], work] = [useState<Progress>(), useState<Receipt>(), useWork()];
+  const [[progress, setProgress], [receipt, setReceipt], work] = [
+    useState<Progress & { of: number }>(),
+    useState<Receipt>(),
+    useWork(),
+  ];
+  const [isUpheld, setUpheld] = useState(false);
+  const onUphold = (isAnswered || isGuessed) && !isUpheld ? () => setUpheld(true) : undefined;
+  // Answers that make other trips of the old rows may be as wrong for the new ones.
+  const belie = (differing: Trip[]) => isAnswered && !isUpheld && differing.length > 0;
   const [isKept, setKept] = useState(true);
   // Saving in parts is off by default. It gets receipts over a link that cannot carry the whole file within one tenure;
   // the time that it saves was not measured. It is off since a file is then not saved whole or not at all: one that was
@@ -83,15 +102,31 @@ export function Contribute({ pool, wallet, amend, trips, recalled, onSending, wi
       let end = () => {};
       const ended = new Promise<void>((wake) => (end = wake));
       watch.signal.addEventListener("abort", end);
-      const keepingAnswers: Amend = (change) => amend((kept) => change(withAnswers(kept)));
+      const ending = await begin(amend, ended);
+      const noted = (kept: Wallet) => ending(belie(changed) ? kept : withAnswers(kept));
       // A device with no room can still save trips.
-      courier.onDraft = (drafted) => note(keepingAnswers, drafted, ended).catch(() => {});
+      courier.onDraft = (drafted) =>
+        note((change) => amend((kept) => change(noted(kept))), drafted, ended).catch(() => {});
+      let earlier: number | undefined;
+      const report = (now: Progress) => {
+        if (now.moving > 0) earlier ??= now.saved;
+        setProgress({ ...now, saved: now.saved - (earlier ?? 0), of: trips.length - (earlier ?? 0) });
+      };
       try {
-        const got = await courier.contribute(trips, setProgress, inParts);
-        await amend((kept) => settled(withAnswers(kept), [...courier.drafted], got)).catch(() => setKept(false));
+        if (!known && isAnswered) {
+          await courier.recall();
+          if (belie(sorted(pool, driver, trips).changed)) {
+            setCorrected(driver);
+            return await amend(ending).catch(() => {});
+          }
+        }
+        const got = await courier.contribute(trips, report, inParts);
+        await amend((kept) => settled(noted(kept), [...courier.drafted], got)).catch(() => setKept(false));
         setLeftOut(courier.leftOut);
         setReceipt(got);
       } catch (error) {
+        // The driver is shown any other end of it here.
+        if (!watch.signal.aborted) await amend(ending).catch(() => {});
         if (error instanceof Lapsed) setCorrected(driver);
         if (!(error instanceof InDoubt)) throw error;
         setInDoubt(error.trips);
@@ -104,15 +139,16 @@ export function Contribute({ pool, wallet, amend, trips, recalled, onSending, wi
     return (
       <>
         {receipt.trips > 0 && <Saved receipt={receipt} isKept={isKept} />}
-        {leftOut.length > 0 && <Rivals trips={leftOut} onDispute={() => setInDoubt(leftOut)} />}
+        {leftOut.length > 0 && <Rivals trips={leftOut} onUphold={onUphold} onDispute={() => setInDoubt(leftOut)} />}
       </>
     );
   }
 
   const { row, committee_size: seats } = pool.charter;
   const megabytes = (paddedRows(Math.max(1, fresh)) * row.width * 8 * (seats - tolerated(seats))) / 1e6;
-  const offer =
-    fresh === trips.length
+  const offer = !known
+    ? t("Contribute {0} {0|trip|trips}, {0|unless it was|except any} sent before", trips.length)
+    : fresh === trips.length
       ? t("Contribute {0} {0|trip|trips}", fresh)
       : fresh > 0
         ? t("Contribute {0} new {0|trip|trips}", fresh)
@@ -133,15 +169,8 @@ export function Contribute({ pool, wallet, amend, trips, recalled, onSending, wi
             : t("Nothing in this file is new.")}
         </p>
       )}
-      {changed.length > 0 && <Changed trips={changed} />}
-      {lacked.length > 0 && (
-        <p class="notice warn">
-          {t(
-            "These saved trips are not among this file's: {0}. If they were no trips, take your trips back under Receipts, and send this file again.",
-            lacked.join(", "),
-          )}
-        </p>
-      )}
+      {changed.length > 0 && <Changed trips={changed} onUphold={onUphold} />}
+      {lacked.length > 0 && <Lacked starts={lacked} onUphold={onUphold} />}
       {trips.length > PART && (
         <label class="tick">
           <input type="checkbox" checked={inParts} disabled={work.busy} onChange={() => setInParts(!inParts)} />
@@ -149,13 +178,13 @@ export function Contribute({ pool, wallet, amend, trips, recalled, onSending, wi
         </label>
       )}
       {work.busy && (
-        <progress aria-label={t("Sending your trips")} max={trips.length} value={progress && done(progress)} />
+        <progress aria-label={t("Sending your trips")} max={progress?.of} value={progress && done(progress)} />
       )}
       <Doing work={work}>{progress && steps()[progress.step]}</Doing>
       {!!progress?.saved && <p class="faint">{t("{0} {0|trip|trips} saved so far.", progress.saved)}</p>}
       <button
         class={work.busy ? undefined : "main"}
-        disabled={wallet.withdrawing !== undefined}
+        disabled={wallet.withdrawing !== undefined || (!work.busy && fresh > 0 && belie(changed))}
         onClick={work.busy ? work.stop : () => send()}
       >
         {work.busy ? t("Stop for now") : offer}
@@ -167,26 +196,6 @@ export function Contribute({ pool, wallet, amend, trips, recalled, onSending, wi
         )}
       </p>
     </section>
-  );
-}
-
-function Changed({ trips }: { trips: Trip[] }) {
-  return (
-    <div class="notice warn">
-      {t(
-        "{0} {0|trip differs from the saved one|trips differ from the saved ones}, and will not be sent:",
-        trips.length,
-      )}
-      <ul>
-        {trips.slice(0, MOST_LISTED).map((trip) => (
-          <li>{`${began(trip)}, ${money(pay(trip))}`}</li>
-        ))}
-        {trips.length > MOST_LISTED && <li>…</li>}
-      </ul>
-      {t(
-        "The pool keeps what you sent first. To correct it, take your trips back under Receipts, and send this file again.",
-      )}
-    </div>
   );
 }
 
@@ -211,28 +220,6 @@ function Saved({ receipt, isKept }: { receipt: Receipt; isKept: boolean }) {
       <p>
         <KeepReceipt receipt={receipt} />
       </p>
-    </section>
-  );
-}
-
-function Rivals({ trips, onDispute }: { trips: Trip[]; onDispute(): void }) {
-  return (
-    <section class="card">
-      <h2>{t("{0} {0|trip|trips} left out", trips.length)}</h2>
-      <p class="notice" role="alert">
-        {t(
-          "You have sent other trips at these times before. A late tip, or another kind of file, makes the same work look different, and it must not count twice. To correct your trips, take them back under Receipts, and send this file again.",
-        )}
-      </p>
-      <details>
-        <summary>{t("When they began")}</summary>
-        <ul class="faint">
-          {trips.map((trip) => (
-            <li>{began(trip)}</li>
-          ))}
-        </ul>
-      </details>
-      <button onClick={onDispute}>{t("Some of these are other trips")}</button>
     </section>
   );
 }

@@ -3,7 +3,7 @@
 import { useState } from "preact/hooks";
 import type { Charter } from "../pool/charter.ts";
 import { type Ambiguity, DATES, type Field, type Form, type Units, isNeeded, mayGive } from "../trips/form.ts";
-import { type Said, cleared, mapped, renaming, telling, withUnit } from "../trips/said.ts";
+import { type Said, cleared, mapped, renaming, replacing, telling, withUnit } from "../trips/said.ts";
 import { SERVICES } from "../trips/trip.ts";
 import { t } from "../ui/language.ts";
 import { Choice, useAllSoFar } from "../ui/parts.tsx";
@@ -163,7 +163,7 @@ function Origin({ field, why, ...editing }: Editing & { field: Field; why: Ambig
   const choose = (option: string) => {
     const name = option.slice(option.indexOf(" ") + 1);
     if (option.startsWith("column")) onChange(mapped(said, form, field, name));
-    else if (option !== "?") onChange(cleared(said, field, name || undefined));
+    else if (option !== "?") onChange(replacing(said, field, name || undefined));
   };
   const forAll = choices.length > 0 && value ? `value ${value}` : isInDoubt ? "?" : "";
   const example = { clock: why.clock, dates_swapped: why.swapped, next_day: why.night?.sample }[field as string];

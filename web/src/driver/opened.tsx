@@ -5,8 +5,15 @@ import type { Driver } from "../saving/driver.ts";
 import { earlierMemory } from "../trips/earlier-answers.ts";
 import { type Field, type Form, type Question, byField } from "../trips/form.ts";
 import type { Export, Lists } from "../trips/importer.ts";
-import { type Memory, memoryOf, recalled as recalledFor, remembering } from "../trips/remembering.ts";
-import { type Said, ignoring } from "../trips/said.ts";
+import {
+  type Memory,
+  isSuggested,
+  memoryOf,
+  recalled as recalledFor,
+  remembering,
+  unvouched,
+} from "../trips/remembering.ts";
+import { type Said, ignoring, isSilent } from "../trips/said.ts";
 import { type Trip, began, latestFirst } from "../trips/trip.ts";
 import { type Verdicts, judged, verdictsOfSaved } from "../trips/verdicts.ts";
 import { reworded, t, translated } from "../ui/language.ts";
@@ -23,6 +30,7 @@ import { Proposals } from "./proposals.tsx";
 import { Agreement, Doubts, LeftOut, OddCells } from "./rows.tsx";
 import { Statuses } from "./statuses.tsx";
 import type { Wallet } from "./store.ts";
+import { NewRows, Suggested } from "./vouching.tsx";
 import type { Own } from "./wallet.ts";
 
 const MOST_LISTED = 20;
@@ -50,11 +58,12 @@ function Reading({
   ...own
 }: Props & { memory?: Memory; onForget(): void }) {
   const [schema, listing] = useTerms(own.pool);
-  const [said, setSaid] = useState(() => (memory ? recalledFor(memory, opened, schema, OWN_ZONE) : NOTHING));
+  const [filled] = useState(() => memory && recalledFor(memory, opened, schema, OWN_ZONE));
+  const [said, setSaid] = useState(filled?.said ?? NOTHING);
   const [given, setGiven] = useState<Verdicts>({});
-  const [isConfirmed, setConfirmed] = useState(!!memory);
+  const [isConfirmed, setConfirmed] = useState(false);
   // They outlast `recalled`, which is gone for a moment after each sending.
-  const before = useRef({ ...memory?.verdicts }).current;
+  const before = useRef({ ...filled?.verdicts }).current;
   useMemo(() => {
     if (!recalled) return;
     const tag = (trip: Trip) => recalled.tag(schema, trip);
@@ -75,7 +84,14 @@ function Reading({
   const asked = useAsked(form, said, answered.fields);
   const editing = { schema, form, said, onChange: setSaid };
   const judging = { form, verdicts, onJudge: (more: Verdicts) => setGiven({ ...given, ...more }) };
-  const mustConfirm = form.unused.length > 0 && !isConfirmed;
+  const isSuggestion = !!filled && isSuggested(filled);
+  const newRows = useMemo(() => (filled ? unvouched(filled, said, form, opened, schema) : []), [form]);
+  const hasUnused = form.unused.length > 0 && !filled?.continues;
+  // One press answers for all that is in view.
+  const doubt = isSuggestion ? "file" : newRows.length > 0 ? "rows" : hasUnused ? "columns" : undefined;
+  const toConfirm = isConfirmed ? undefined : doubt;
+  const confirming = { form, onConfirm: () => setConfirmed(true) };
+  const isAnswered = !isSilent(said) || form.proposals.length + form.doubts.length + form.lost.length > 0;
   const withAnswers = (kept: Wallet) => ({
     ...kept,
     memories: remembering(kept.memories, opened, form, said, verdicts),
@@ -86,9 +102,11 @@ function Reading({
         {t("Read as {0}.", translated(form.name))} {form.note && translated(form.note)}
       </p>
       <div class="stack" hidden={sending}>
-        {answered.fields.length + answered.columns.length > 0 && (
-          <p class="notice">
-            {t("Your answers from last time are filled in. Check that they hold for these trips.")}{" "}
+        {(isSuggestion || answered.fields.length + answered.columns.length > 0) && (
+          <p class={isSuggestion ? "notice warn" : "notice"}>
+            {isSuggestion
+              ? t("This file does not continue one that you have sent. Your answers for another are suggested.")
+              : t("Your answers from last time are filled in. Check that they hold for these trips.")}{" "}
             <button class="quiet" onClick={onForget}>
               {t("Answer afresh")}
             </button>
@@ -98,12 +116,14 @@ function Reading({
         <Questions {...editing} answered={answered.columns} listing={listing} pool={own.pool} />
         <Proposals {...judging} proposals={form.proposals} before={before} />
         {form.doubts.length > 0 && !form.refusal && <Doubts {...judging} before={before} />}
-        <OddCells {...editing} />
+        <OddCells {...editing} before={before} />
         {form.guessed && (
-          <Preview form={form} onConfirm={mustConfirm ? () => setConfirmed(true) : undefined}>
+          <Preview form={form} onConfirm={toConfirm === "columns" ? confirming.onConfirm : undefined}>
             <Corrections {...editing} asked={asked} />
           </Preview>
         )}
+        {trips.length > 0 && toConfirm === "file" && <Suggested {...confirming} />}
+        {toConfirm === "rows" && <NewRows {...confirming} rows={newRows} />}
       </div>
       <div role="alert">
         {form.refusal && <p class="notice bad">{t("This cannot be sent: {0}.", reworded(form.refusal))}</p>}
@@ -118,11 +138,12 @@ function Reading({
       <Oddities {...form} />
       {trips.length > 0 && <Pay trips={trips} payments={form.payments} />}
       {trips.length > 0 && <Compare pool={own.pool} trips={trips} />}
-      {trips.length > 0 && !mustConfirm && (
+      {trips.length > 0 && !toConfirm && (
         <Contribute
           key={JSON.stringify([said, given, trips.length, own.wallet.resets])}
           {...own}
-          {...{ trips, recalled, onSending, withAnswers }}
+          {...{ trips, recalled, onSending, withAnswers, isAnswered }}
+          isGuessed={form.guessed}
         />
       )}
     </>

@@ -81,20 +81,27 @@ export function Doubts({ form, verdicts, before, onJudge }: Judging & { before: 
   );
 }
 
+type Odd = Pick<Skipped, "row" | "cell">;
+
 /** Asks for each cell that alone keeps its row from being a trip. One that has been answered stays, to be changed. */
-export function OddCells({ form, said, onChange }: Editing) {
+export function OddCells({ form, said, onChange, before }: Editing & { before: Verdicts }) {
   // Names and statuses are asked about once for all their rows.
   const named = (["city", "platform", "service", "status"] as const).map((it) => form.fields[it]?.column);
-  const open = form.lost.filter(({ cell }) => cell && !(cell.text && named.includes(cell.column)));
-  const nameOf = ({ row, cell }: Skipped) => t("Row {0}: {1}", String(row), cell!.column);
-  const givenFor = ({ row, cell }: Skipped) =>
-    said.corrections?.find((it) => it[0] === row && it[1] === cell!.column)?.[2];
+  const { trips, lost, skipped, lacks, proposals, refusal } = form;
+  // If no row makes a trip, there is nothing to go on with, and so none counts as lost.
+  const isAllLost = trips.length + lost.length + lacks.length + proposals.length === 0 && !refusal;
+  const open = (isAllLost ? skipped : lost).filter(({ cell }) => cell && !(cell.text && named.includes(cell.column)));
+  const given = (said.corrections ?? []).map(([row, column, text]) => ({ row, cell: { column, text } }));
+  const nameOf = ({ row, cell }: Odd) => t("Row {0}: {1}", String(row), cell!.column);
+  const givenFor = ({ row, cell }: Odd) => said.corrections?.find((it) => it[0] === row && it[1] === cell!.column)?.[2];
   const areOpen = new Set(open.map(nameOf));
-  const cells = useAllSoFar(open, ({ row, cell }) => `${row} ${cell!.column}`).filter(
+  const cells = useAllSoFar<Odd>([...given, ...open], ({ row, cell }) => `${row} ${cell!.column}`).filter(
     (it) => areOpen.has(nameOf(it)) || givenFor(it) !== undefined,
   );
-  if (cells.length === 0) return null;
-  const ask = (odd: Skipped) => {
+  const [settled] = useState(() => new Set(given.map(nameOf)));
+  for (const it of open) if (before[keyOf(form, it)]) settled.add(nameOf(it));
+  const [old, fresh] = [true, false].map((is) => cells.filter((it) => settled.has(nameOf(it)) === is));
+  const ask = (odd: Odd) => {
     const { row, cell } = odd;
     const { column, text } = cell!;
     const why = form.skipped.find((it) => it.row === row && it.cell?.column === column)?.reason;
@@ -112,14 +119,29 @@ export function OddCells({ form, said, onChange }: Editing) {
       </form>
     );
   };
+  const most = MOST_LISTED + given.length;
   return (
-    <section class="card">
-      <h2>{t("What should these cells say?")}</h2>
-      <p>
-        {t("Without them, their trips cannot be counted. Correct your file too, or you will be asked again next time.")}
-      </p>
-      {cells.slice(0, MOST_LISTED + (said.corrections?.length ?? 0)).map(ask)}
-    </section>
+    <>
+      {fresh.length > 0 && (
+        <section class="card">
+          <h2>{t("What should these cells say?")}</h2>
+          <p>
+            {t(
+              "Without them, their trips cannot be counted. If there are many, correct your file and choose it again.",
+            )}
+          </p>
+          {fresh.slice(0, most).map(ask)}
+        </section>
+      )}
+      {old.length > 0 && (
+        <details>
+          <summary>
+            {t("{0} {0|row|rows} that you have answered for before", new Set(old.map(({ row }) => row)).size)}
+          </summary>
+          <div class="card">{old.slice(0, most).map(ask)}</div>
+        </details>
+      )}
+    </>
   );
 }
 

@@ -22,6 +22,10 @@ export interface Wallet {
   receipts?: Receipt[];
   /** Uploads that have no receipt, and may be saved. Each is kept before its first share leaves. */
   unconfirmed?: Drafted[];
+  /** The name of the lock of a sending that has yet to make an upload. */
+  begun?: string;
+  /** What a sending that was stopped is known to have saved, until the driver hides that or sends again. */
+  stopped?: { saved: number; unsaved: number; position: number };
   /** While a withdrawal is unconfirmed, the position of the last upload that the driver had been shown. */
   withdrawing?: number;
   /** Goes up as a withdrawal begins and ends here, which stops any sending and clears its receipt from the screen. */

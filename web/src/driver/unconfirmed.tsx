@@ -12,6 +12,14 @@ import { type Amend, type Own, driverOf } from "./wallet.ts";
 const FIRST_PAUSE_MS = 500;
 const LONGEST_PAUSE_MS = 60_000;
 
+/** Keeps note of a sending, which may be stopped before it makes an upload. Returns what takes the note away. */
+export async function begin(amend: Amend, ended: Promise<unknown>): Promise<(wallet: Wallet) => Wallet> {
+  const begun = crypto.randomUUID();
+  navigator.locks.request(begun, () => ended);
+  await amend((kept) => ({ ...kept, begun, stopped: undefined })).catch(() => {});
+  return (kept) => (kept.begun === begun ? { ...kept, begun: undefined } : kept);
+}
+
 /** Keeps note of an upload. Until its sending has `ended`, or its tab is gone, a lock tells every tab to leave it alone. */
 export function note(amend: Amend, drafted: Drafted, ended: Promise<unknown>): Promise<void> {
   navigator.locks.request(drafted.nonce, () => ended);
@@ -24,17 +32,29 @@ export function settled(wallet: Wallet, nonces: string[], receipt?: Receipt): Wa
   return receipt ? withReceipt(rest, receipt) : rest;
 }
 
+/** Parts are found saved one after another, and by every open tab. */
+function withOutcome(wallet: Wallet, receipt?: Receipt): Wallet {
+  const last = wallet.unconfirmed?.find(({ nonce }) => nonce === receipt?.uploads.at(-1)?.nonce);
+  if (!receipt || !last) return wallet;
+  const saved = (wallet.stopped?.saved ?? 0) + receipt.trips;
+  return { ...wallet, stopped: { saved, unsaved: last.later ?? 0, position: receipt.position } };
+}
+
 const noncesOf = ({ unconfirmed = [] }: Wallet) => unconfirmed.map(({ nonce }) => nonce).join();
 
 export function Unconfirmed({ pool, wallet, amend }: Own) {
   const { unconfirmed = [] } = wallet;
   const nonces = noncesOf(wallet);
   const [news, setNews] = useState<{ of: string; is: "asking" | "unsaved" }>();
-  const [outcome, setFound] = useState<{ saved: number; unsaved: number; position: number; resets?: number }>();
-  // It is old news once more has been saved, or all has been taken back.
-  const isPast =
-    outcome && (wallet.resets !== outcome.resets || wallet.receipts?.some((it) => it.position > outcome.position));
-  const found = isPast ? undefined : outcome;
+  // It is old news once more has been saved.
+  const found = wallet.receipts?.some((it) => it.position > (wallet.stopped?.position ?? 0))
+    ? undefined
+    : wallet.stopped;
+  const [isAbandoned] = useLoaded(async ({ signal }) => {
+    if (!wallet.begun) return false;
+    await navigator.locks.request(wallet.begun, { signal }, () => {});
+    return (await transact(pool.charter.network)).begun === wallet.begun;
+  }, wallet.begun);
   const [dismissed, setDismissed] = useState<string>();
   const [, work] = useLoaded(async (watch) => {
     if (unconfirmed.length === 0) return;
@@ -51,19 +71,7 @@ export function Unconfirmed({ pool, wallet, amend }: Own) {
           ? receipt?.uploads.some((upload) => upload.nonce === nonce)
           : sequence < driver.uploads.length;
       const over = unconfirmed.filter(isSettled).map(({ nonce }) => nonce);
-      if (over.length > 0) {
-        await amend((kept) => settled(kept, over, receipt));
-        const last = unconfirmed.find(({ nonce }) => nonce === receipt?.uploads.at(-1)?.nonce);
-        return (
-          receipt &&
-          setFound({
-            saved: receipt.trips,
-            unsaved: last?.later ?? 0,
-            position: receipt.position,
-            resets: wallet.resets,
-          })
-        );
-      }
+      if (over.length > 0) return amend((kept) => settled(withOutcome(kept, receipt), over, receipt));
       setNews({ of: nonces, is: "unsaved" });
       await sleep(backoff(tries, FIRST_PAUSE_MS, LONGEST_PAUSE_MS), watch.signal);
     }
@@ -76,18 +84,19 @@ export function Unconfirmed({ pool, wallet, amend }: Own) {
     ),
   };
   const hide = () => {
-    setFound(undefined);
+    amend((kept) => ({ ...kept, stopped: undefined, begun: isAbandoned ? undefined : kept.begun })).catch(() => {});
     if (stage) setDismissed(nonces);
   };
-  if (!found && !stage) return null;
+  if (!found && !stage && !isAbandoned) return null;
   return (
-    <p class={`notice pinned ${stage ? "warn" : "good"}`} role="alert">
+    <p class={`notice pinned ${stage || isAbandoned ? "warn" : "good"}`} role="alert">
       {found &&
         t(
           "Your sending was stopped, but it saved {0} {0|trip|trips}. The receipt is under Receipts.",
           found.saved,
         )}{" "}
       {!!found?.unsaved && t("{0} more {0|was|were} not saved. Send the same file again.", found.unsaved)}{" "}
+      {isAbandoned && !stage && t("Your sending was stopped before anything was sent. Send the same file again.")}{" "}
       {stage && (work.failure ?? words[stage])}{" "}
       <button class="quiet" onClick={hide}>
         {t("Hide this")}

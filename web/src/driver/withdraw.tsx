@@ -3,6 +3,7 @@
 import { useEffect, useRef, useState } from "preact/hooks";
 import type { Driver } from "../saving/driver.ts";
 import { withdraw } from "../saving/withdraw.ts";
+import { doubting } from "../trips/remembering.ts";
 import { t } from "../ui/language.ts";
 import { Arrival } from "../ui/parts.tsx";
 import { Doing, useWork } from "../ui/work.tsx";
@@ -25,7 +26,16 @@ export function useWithdrawal({ pool, wallet, amend }: Own) {
   const isAskedHere = useRef(false);
   const mark = (withdrawing?: number) =>
     amend((kept) =>
-      kept.withdrawing === withdrawing ? kept : { ...kept, withdrawing, resets: (kept.resets ?? 0) + 1 },
+      kept.withdrawing === withdrawing
+        ? kept
+        : {
+            ...kept,
+            withdrawing,
+            resets: (kept.resets ?? 0) + 1,
+            memories: doubting(kept.memories),
+            begun: undefined,
+            stopped: undefined,
+          },
     );
   useEffect(() => {
     if (wallet.withdrawing === undefined) return;
@@ -65,7 +75,7 @@ export function Withdraw({ pool, wallet, driver, withdrawal }: Own & { driver: D
               "The volunteers then erase their shares, usually within hours. Figures that were published stay public.",
             )}
           </li>
-          <li>{t("You can do this 15 times. The next time also ends your membership.")}</li>
+          <li>{t("The 16th time that you do this, counting all earlier ones, it also ends your membership.")}</li>
         </ul>
         {isSure && (
           <p class="notice warn" role="alert">

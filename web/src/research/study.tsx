@@ -4,6 +4,7 @@ import type { ComponentChildren } from "preact";
 import { useState } from "preact/hooks";
 import type { Heading } from "../pool/frame.ts";
 import type { Logged } from "../pool/jobs.ts";
+import { fetchImporter, newImporter } from "../ui/importing.ts";
 import { Doing, useWork } from "../ui/work.tsx";
 import { type StudyFile, readStudy } from "./study-file.ts";
 
@@ -27,7 +28,7 @@ export function StudyPicker({ mayRun, busy, onChoose, onSubmit, children }: Prop
     setChosen(undefined);
     onChoose();
     work.start(async ({ signal }) => {
-      const read = await readStudy(file);
+      const read = await readStudy(file, await newImporter());
       if (!signal.aborted) setChosen({ name: file.name, ...read });
     });
   };
@@ -35,9 +36,9 @@ export function StudyPicker({ mayRun, busy, onChoose, onSubmit, children }: Prop
     <section class="card">
       <label>
         Or a whole study, as a TOML file
-        <input type="file" onChange={(event) => read(event.currentTarget)} />
+        <input type="file" onClick={fetchImporter} onChange={(event) => read(event.currentTarget)} />
       </label>
-      <Doing work={work} />
+      <Doing work={work}>Reading it…</Doing>
       {chosen && (
         <>
           <code>{chosen.name}</code>

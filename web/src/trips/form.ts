@@ -103,6 +103,7 @@ export interface Form {
   refusal: string | null;
   disputed: string | null;
   trips: Trip[];
+  rows: number[];
   samples: [row: number, trip: number][];
   cells: Record<number, string[]>;
   shared_s: number;

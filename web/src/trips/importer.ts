@@ -14,13 +14,25 @@ export interface Lists {
   platforms: string[];
 }
 
+/** A file as it was written: the lines above its headings, and the number and the filled cells of each row. */
+export interface Contents {
+  titles: string[];
+  rows: [row: number, cells: unknown][];
+}
+
 export interface Export {
   headings: string[];
+  /** The one that was chosen, of a workbook's several. */
+  sheet?: string;
+  contents(): Contents;
   read(said: Said, lists: Lists): Form;
 }
 
 /** Its message is the importer's, in English. */
 export class Unusable extends Error {}
+
+/** The module has trapped, as it does when memory runs out. That instance can never be used again. */
+export const isTrap = (why: unknown) => why instanceof WebAssembly.RuntimeError || why instanceof RangeError;
 
 /** Verdicts on rows take a few readings, which are not made again at each tick. */
 const MOST_FORMS = 6;
@@ -57,8 +69,12 @@ export function openExport(instance: WebAssembly.Instance, picked: Picked[], she
     if (latest.size > MOST_FORMS) latest.delete([...latest.keys()][0]);
     return latest.get(key)!;
   };
-  return { headings, read };
+  return { headings, sheet, contents: () => call(exports, { contents: {} }).contents, read };
 }
+
+/** A study's file, as `ledgerline study` reads it. */
+export const parseStudy = <T>(instance: WebAssembly.Instance, text: string): T =>
+  call(instance.exports as unknown as Exports, { study: { text, today: Math.floor(Date.now() / 86_400_000) } }).study;
 
 function call({ memory, room, respond, response }: Exports, request: object, files: Picked[] = []) {
   const json = new TextEncoder().encode(JSON.stringify(request));

@@ -34,6 +34,26 @@ export const telling = (said: Said, field: Field, told: Told) =>
 /** Takes back all that is said of some fields. */
 export const without = (said: Said, fields: Field[]) => fields.reduce((rest, it) => withField(rest, it), said);
 
+/** Takes back some parts of what is said of some fields. */
+export function unsaying(said: Said, fields: Field[], parts: string[]): Said {
+  for (const field of fields) {
+    const rest = Object.entries(said.fields[field] ?? {}).filter(([part, it]) => it && !parts.includes(part));
+    said = withField(said, field, rest.length > 0 ? Object.fromEntries(rest) : undefined);
+  }
+  return said;
+}
+
+/** A kind of work is said of an app, and a zone and a currency of a city. They go when another is put in its place. */
+export function replacing(said: Said, field: Field, value?: string): Said {
+  const isOther = (said.fields[field]?.value ?? value) !== value;
+  if (isOther && field === "platform") said = unsaying(said, ["service"], ["value"]);
+  if (isOther && field === "city") said = unsaying(unsaying(said, ["currency"], ["value"]), ["started_at"], ["zone"]);
+  return cleared(said, field, value);
+}
+
+export const isSilent = ({ fields, ignored = [], cleared = [], renames = {}, corrections = [] }: Said) =>
+  [byField(fields), ignored, cleared, Object.keys(renames), corrections].every((it) => it.length === 0);
+
 /** Takes back all that is said of a column. */
 export function freed(said: Said, form: Form, column: string): Said {
   const fields: Said["fields"] = {};

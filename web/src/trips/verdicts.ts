@@ -2,9 +2,9 @@
 // Each verdict is kept under a digest of its row's cells and of why it was asked about. So it holds wherever that question comes again.
 
 import { workOf } from "../saving/tag.ts";
+import { digestOf } from "./fingerprint.ts";
 import type { Change, Doubt, Field, Form, Proposal, Skipped } from "./form.ts";
 import type { Export, Lists } from "./importer.ts";
-import { digestOf } from "./remembering.ts";
 import { type Said, telling } from "./said.ts";
 import type { Trip } from "./trip.ts";
 
@@ -41,10 +41,10 @@ export function judged(opened: Export, said: Said, lists: Lists, verdicts: Verdi
     form = opened.read(said, lists);
     proposals.push(...form.proposals.slice(0, 1));
   }
-  const { lost } = form;
+  const { lost, cells } = form;
   if (lost.length > 0 && lost.every((it) => verdicts[keyOf(form, it)]))
     form = opened.read(telling(said, "leave_out", { value: String(lost.length) }), lists);
-  return { ...form, lost, proposals };
+  return { ...form, lost, cells: { ...cells, ...form.cells }, proposals };
 }
 
 /** The driver has said yes to a row if they have saved the very trip that a yes makes of it, from whichever device. */

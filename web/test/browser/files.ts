@@ -127,7 +127,7 @@ export function files(stage: Stage) {
     await inspect(page, "phone-workbook");
   });
 
-  it("is asked about AM or PM and their own word for a trip, and next week only about the first", async () => {
+  it("is asked about AM or PM and their own word for a trip, and next week only whether PM holds for the new row", async () => {
     const { page, notes, answer, canSend, send, hasSaved } = await driverOf(2021);
     const week = [
       "Minutes,Miles,Pay,Tolls,How it went",
@@ -145,9 +145,12 @@ export function files(stage: Stage) {
     await page.reload();
     await notes(...week, "06-22 7:00,20,4,9,3,drove");
     await see(page, "Your answers from last time are filled in");
-    await answer("AM or PM", "All are PM");
-    await see(page, "You have sent 1 of these 2 before");
+    await see(page, "Are the new rows read rightly?");
+    assert.deepEqual(await page.getByText(/^Row \d$/).allTextContents(), ["Row 4"]);
+    assert.ok(!(await canSend()));
     await inspect(page, "phone-remembered");
+    await press(page, "The new rows are right");
+    await see(page, "You have sent 1 of these 2 before");
     await send("1 new");
     await hasSaved(2, 50, 20);
   });

@@ -12,8 +12,8 @@ use super::reading::Reading;
 use super::row::RowReader;
 use super::table::Row;
 use super::{
-    Ambiguity, Doubt, Export, ImportError, Imported, Opened, Payments, Proposal, Question, Read, Recipe, Said, Skipped,
-    Source, Table, inert, oddity, services, unsaid, zones,
+    Ambiguity, Contents, Doubt, Export, ImportError, Imported, Opened, Payments, Proposal, Question, Read, Recipe,
+    Said, Skipped, Source, Table, inert, oddity, services, unsaid, zones,
 };
 use crate::text::clock::Order;
 use crate::text::words::{is_undone, looks, most};
@@ -34,6 +34,11 @@ impl Sitting {
     /// The names of the columns.
     pub fn header(&self) -> &[String] {
         self.export.table.header()
+    }
+
+    /// The file as it was written.
+    pub fn contents(&self) -> Contents<'_> {
+        self.opened.contents()
     }
 
     /// Takes this in place of all that was said before. `now_s` is the Unix time.
@@ -86,6 +91,8 @@ pub struct Form<'a> {
     disputed: Option<String>,
     /// There are none while anything is open.
     trips: Vec<Read>,
+    /// The first row of each.
+    rows: Vec<usize>,
     /// A few rows of a driver's own table, each with the index of its trip.
     samples: Vec<(usize, usize)>,
     /// The cells of those rows, and of those that are in doubt or lost, unless the table was joined from others.
@@ -169,6 +176,7 @@ impl<'a> Form<'a> {
             self.unused = export.unused().into_iter().filter(|it| !export.table.filled(it).is_empty()).collect();
         }
         self.trips = (0..).zip(trips).map(|(at, trip)| Read { trip, traits: origin.traits(at).cloned() }).collect();
+        self.rows = places.iter().map(|it| it[0].row).collect();
         self.payments = payments;
         self.shared_s = shared_s;
     }

@@ -136,6 +136,7 @@ fn could_give(table: &Table, field: &str, column: &str) -> bool {
             let kinds = BTreeSet::from_iter(done.map(|it| says(it, "accepted")));
             !cells.is_empty() && kinds.len() < 2 && cells.iter().all(|it| is_completed(column, it).is_some())
         }
+        "city" | "platform" => !cells.is_empty(),
         "service" => !cells.is_empty() && cells.iter().all(|it| usual_name(field, it).is_some()),
         // Pesos have that sign too, so the driver must say.
         "currency" => !cells.contains(&"$"),

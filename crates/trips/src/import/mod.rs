@@ -64,7 +64,7 @@ pub use self::consent::{Change, Proposal};
 pub use self::doubts::Doubt;
 pub use self::export::{Ambiguity, Export};
 pub use self::form::{Form, Sitting};
-pub use self::opened::{File, Opened};
+pub use self::opened::{Contents, File, Opened};
 pub use self::plausible::oddity;
 use self::reading::Reading;
 pub use self::recipe::Recipe;

@@ -1,6 +1,8 @@
 //! The files that a driver gives, before anything is made of them. Every reading starts again from here, so that an answer
 //! or a corrected cell is as good as a file that had it.
 
+use serde::Serialize;
+
 use super::marks::Marks;
 use super::unpacking::Unpacked;
 use super::{Export, ImportError, Recipe, Said, Table, marks, remarks, shaping, strays, uber};
@@ -17,6 +19,15 @@ enum Kind {
     Written(Box<(Table, Marks)>),
     /// Its cells are not the driver's, so none can be corrected.
     Joined(Box<Export>),
+}
+
+/// What a file says before anything is heard. By it the page knows a file that continues an earlier one.
+#[derive(Serialize)]
+pub struct Contents<'a> {
+    /// The lines above the headings.
+    titles: Vec<&'a str>,
+    /// The number of each row, and its filled cells with their columns.
+    rows: Vec<(usize, Vec<(usize, &'a str)>)>,
 }
 
 impl Opened {
@@ -46,11 +57,23 @@ impl Opened {
         Ok(Self(Kind::Written(Box::new((table, unpacked.marks)))))
     }
 
+    fn table(&self) -> &Table {
+        match &self.0 {
+            Kind::Written(written) => &written.0,
+            Kind::Joined(export) => &export.table,
+        }
+    }
+
     /// The names of the columns.
     pub fn header(&self) -> &[String] {
-        match &self.0 {
-            Kind::Written(written) => written.0.header(),
-            Kind::Joined(export) => export.table.header(),
+        self.table().header()
+    }
+
+    pub(super) fn contents(&self) -> Contents<'_> {
+        let Table { remarks, rows, .. } = self.table();
+        Contents {
+            titles: remarks.iter().map(|(_, line)| line.as_str()).collect(),
+            rows: rows.iter().map(|row| (row.place.row, row.cells.filled().collect())).collect(),
         }
     }
 

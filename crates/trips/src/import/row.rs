@@ -29,10 +29,11 @@ impl<T: Into<String>> From<T> for Fault {
 }
 
 impl Fault {
-    /// A reason begins with the column that it is about.
+    /// A reason begins with the column that is to blame, which is the first that was named.
     pub fn under(self, column: Option<&String>, field: &str) -> Self {
-        let reason = format!("{}: {}", column.map_or(field, String::as_str), self.reason);
-        Self { reason, column: self.column.or(column.cloned()) }
+        let column = self.column.or(column.cloned());
+        let name = format!("{}: ", column.as_deref().unwrap_or(field));
+        Self { reason: if self.reason.starts_with(&name) { self.reason } else { name + &self.reason }, column }
     }
 }
 

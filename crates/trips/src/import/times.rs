@@ -108,8 +108,7 @@ impl Times<'_> {
             Err(_) => {
                 let days = [0, 6].map(|hours| (start.local() - TimeDelta::hours(hours)).day());
                 let mut numbers = date.split(|it: char| !it.is_ascii_digit()).flat_map(str::parse::<u32>);
-                let is_date = [" 2024", "/2024"].iter().any(|year| looks(&respelt(&format!("{date}{year}")), "date"));
-                !is_undone(date) && (!is_date || numbers.any(|it| days.contains(&it)))
+                !is_undone(date) && (!lacks_year(date) || numbers.any(|it| days.contains(&it)))
             }
         };
         if agrees { Ok(()) } else { Err(format!("\"{text}\" is not on the date of its row, {date}").into()) }
@@ -146,7 +145,8 @@ impl Times<'_> {
         })?;
         self.on_its_day(&format!("{date} {text}"), source, utc).map_err(|why| {
             let is_date = timestamp(&format!("{date} 12:00"), recipe.date_order(), Hint::Zone("UTC")).is_ok();
-            Fault { column: recipe.column("started_on").filter(|_| !is_date).map(String::from), ..why }
+            let reason = if !is_date && lacks_year(&date) { format!("\"{date}\" has no year") } else { why.reason };
+            Fault { column: recipe.column("started_on").filter(|_| !is_date).map(String::from), reason }
         })
     }
 
@@ -286,4 +286,9 @@ impl Times<'_> {
         }
         Ok(length)
     }
+}
+
+/// Whether a year would make a date of it.
+fn lacks_year(date: &str) -> bool {
+    [" 2024", "/2024"].iter().any(|year| looks(&respelt(&format!("{date}{year}")), "date"))
 }

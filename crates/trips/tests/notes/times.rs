@@ -1,6 +1,13 @@
 use super::*;
 
 #[test]
+fn a_date_with_no_year_is_blamed_itself() {
+    let lines = [HEADINGS, "2024-06-13,17:00,30,4,8", "12/14,18:00,30,4,8"];
+    let Err(ImportError::LeftOut(lost)) = read(&lines, json!({})) else { panic!("nothing is lost") };
+    assert_eq!(lost[0].reason, "Date: \"12/14\" has no year");
+}
+
+#[test]
 fn a_range_gives_the_start_and_the_end() {
     for [a, b, c] in [
         ["19:30-19:55", "21:20-21:55", "17:05-17:25"],

@@ -2,14 +2,14 @@
 
 import { Refusal } from "../pool/trouble.ts";
 import { importsOf } from "../trips/importer.ts";
-import { t } from "../ui/language.ts";
+import { t } from "./language.ts";
 
 /** The build names it for its contents, so that no page gets another release's. */
 declare const IMPORTER: string;
 
 let compiled: Promise<WebAssembly.Module> | undefined;
 
-/** It may be begun while the driver is still looking for their file. */
+/** It may be begun while the file is still being looked for. */
 export function fetchImporter(): Promise<WebAssembly.Module> {
   // Not every host knows the type of the file, which compiling it as it comes would need.
   compiled ??= fetch(IMPORTER).then(async (reply) => WebAssembly.compile(await reply.arrayBuffer()));
