@@ -1,13 +1,14 @@
 //! Coordinating: calling the roll, choosing a plan, and trying again without whoever spoilt the last.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use super::doubts::Doubts;
 use super::{Event, Worker, patience};
 use crate::message::Message;
 use crate::task::MOST_INPUTS;
-use crate::{Halt, Input, Place, Plan, Program, PublicKey, Ticket};
+use crate::{Class, Halt, Input, Place, Plan, Program, PublicKey, Ticket};
 
 pub(super) struct Coordinating {
     state: State,
@@ -44,6 +45,8 @@ struct RollCall {
     again: Duration,
     /// Since when enough have answered. Stragglers get a little longer, for whoever is left out gets no shares.
     quorate: Option<Duration>,
+    /// When it holds its plan back for rivals.
+    yielding: Option<Range<Duration>>,
     present: BTreeMap<Place, (Ticket, Vec<Input>)>,
 }
 
@@ -174,7 +177,8 @@ impl<P: Program> Worker<P> {
                 if now < due {
                     return Some(overdue.map_or(due, |overdue| overdue.min(due)));
                 }
-                let roll_call = RollCall { began: now, again: now, quorate: None, present: BTreeMap::new() };
+                let roll_call =
+                    RollCall { began: now, again: now, quorate: None, yielding: None, present: BTreeMap::new() };
                 self.coordinating.state = State::Calling(roll_call);
                 self.call_roll(now)
             }
@@ -199,6 +203,27 @@ impl<P: Program> Worker<P> {
         let is_unheard =
             matches!(&self.coordinating.state, State::Calling(call) if !call.present.contains_key(&caller));
         self.program.is_chunk() && is_unheard && self.outranks(self.me, caller)
+    }
+
+    /// Whether this member's plan should wait for rivals, a moment for each, and notes until when. Those that outrank it are to go
+    /// first, and any other must be in the plan, or would never learn of it.
+    ///
+    /// Tasks other than chunks can have several callers too: one more for each turn that goes by while a transfer waits for its totals.
+    /// The answer that completes one's roll call completes them all. Their attempts would then spend each other's masks, and whoever
+    /// abstained for that would be struck out of its crews.
+    fn yields_to_rivals(&mut self) -> bool {
+        let State::Calling(call) = &self.coordinating.state else { return false };
+        let is_calling =
+            |place: &Place| self.following.get(place).is_some_and(|it| it.tickets.serials().next().is_some());
+        let goes_first = |caller| self.outranks(caller, self.me) && !self.coordinates_badly(caller);
+        let callers = self.coordinating.has_had_turn.iter().copied().filter(is_calling);
+        let rivals = callers.filter(|&caller| goes_first(caller) || !call.present.contains_key(&caller)).count();
+        // A driver waits for a batch, and choosing its uploads again would count as another try.
+        let applies = self.program.class() != Class::Intake && !self.program.is_chunk();
+        let State::Calling(call) = &mut self.coordinating.state else { return false };
+        let since = call.yielding.as_ref().map_or(self.now, |wait| wait.start);
+        let wait = since..since + self.host.timeout / 8 * rivals as u32;
+        applies && rivals > 0 && call.yielding.insert(wait).contains(&self.now)
     }
 
     fn outranks(&self, one: Place, other: Place) -> bool {
@@ -250,7 +275,8 @@ impl<P: Program> Worker<P> {
             let serial = self.coordinating.serial;
             (0..self.task.places()).for_each(|place| self.send(place, Message::Call { serial }));
         }
-        Some(next)
+        let State::Calling(call) = &self.coordinating.state else { return None };
+        Some(call.yielding.as_ref().filter(|wait| now < wait.end).map_or(next, |wait| wait.end.min(next)))
     }
 
     pub(super) fn count_present(&mut self, from: Place, serial: u32, ticket: Ticket, holdings: Vec<Input>) {
@@ -281,7 +307,7 @@ impl<P: Program> Worker<P> {
     fn send_plan(&mut self, unheard: &[Place], overdue: bool) -> bool {
         let Some((sources, mut roll)) = self.answered() else { return false };
         let State::Calling(RollCall { present, .. }) = &self.coordinating.state else { return false };
-        let (task, suspect_list, places) = (&self.task, &self.host.suspect_list, self.task.places());
+        let (task, places) = (&self.task, self.task.places());
         let fewest = self.program.fewest_holders(task.source());
         let offers: Vec<&[Input]> = sources.iter().map(|place| &present[place].1[..]).collect();
         let for_crew = self.choose_for_crew(&sources, &offers);
@@ -315,15 +341,19 @@ impl<P: Program> Worker<P> {
         }
 
         let roll = roll.into_iter().map(|place| (place, present[&place].0)).collect();
+        if self.yields_to_rivals() {
+            self.coordinating.partly_held = None;
+            return false;
+        }
         let mut plan = Plan { coordinator: self.me, serial: self.coordinating.serial, roll, inputs };
         if is_crew_only {
             plan.keep_to_crew();
         }
         for &place in unheard {
             if self.is_reliable(place) {
-                suspect_list.mark(self.node(place), 0.5);
+                self.host.suspect_list.mark(self.node(place), 0.5);
             }
-            suspect_list.miss(self.node(place));
+            self.host.suspect_list.miss(self.node(place));
         }
         self.coordinating.serial = self.coordinating.serial.saturating_add(1);
         self.coordinating.state = State::Running;

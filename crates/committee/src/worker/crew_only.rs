@@ -24,12 +24,24 @@ pub(super) struct Joined {
 pub(super) struct Forbearance {
     pub time: Duration,
     gone: Vec<Place>,
+    /// Who was first in turn as the task began.
+    first: Option<Place>,
 }
 
 impl<P: Program> Worker<P> {
     /// Has it bear a member's pause for so long, where going on without that would repeat earlier work. Those who are `gone` are not pausing.
     pub fn forbear(&mut self, time: Duration, gone: Vec<Place>) {
-        self.forbearance = Forbearance { time, gone };
+        let first = self.forbearance.first.or_else(|| self.turns().first().copied());
+        self.forbearance = Forbearance { time, gone, first };
+    }
+
+    /// Whether a coordinator's attempt is waited for though it is a laggard. One pause since the task began may have made it one, so
+    /// its first attempt counts until that has [lost time](Self::lose_patience) too.
+    pub(super) fn bears_with(&self, coordinator: Place) -> bool {
+        let following = self.following.get(&coordinator).filter(|it| it.joined == 1);
+        let is_under_way = |run: &Run<_>| run.is_alive() && !run.vigil.disowned;
+        self.forbearance.first == Some(coordinator)
+            && following.and_then(|it| it.run.as_ref()).is_some_and(is_under_way)
     }
 
     /// The same wait, if some of the `unheard` may only be pausing, and could complete a crew.

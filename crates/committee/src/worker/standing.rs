@@ -23,7 +23,7 @@ pub(super) struct Vigil {
     /// The part of that for which there may be an excuse.
     excusable: Duration,
     /// Whether this member has stopped holding back for it.
-    disowned: bool,
+    pub disowned: bool,
 }
 
 impl<P: Program> Worker<P> {
@@ -51,7 +51,8 @@ impl<P: Program> Worker<P> {
     /// Whether a member's turns and attempts are not worth waiting for.
     pub(super) fn coordinates_badly(&self, place: Place) -> bool {
         let is_barred = || self.program.sole_coordinator().is_none() && self.is_barred(place);
-        place != self.me && (self.is_laggard(place) || is_barred() || self.consult(place, SuspectList::wastes_turns))
+        let lags = self.is_laggard(place) && !self.bears_with(place);
+        place != self.me && (lags || is_barred() || self.consult(place, SuspectList::wastes_turns))
     }
 
     pub(super) fn is_reliable(&self, place: Place) -> bool {
@@ -160,7 +161,7 @@ impl<P: Program> Worker<P> {
                     && !run.attempt.has_excuse()
                     && run.attempt.holding_up(|_| false).iter().any(is_replaceable)
             }
-            false => self.coordinates_badly(coordinator),
+            false => self.is_laggard(coordinator) || self.coordinates_badly(coordinator),
         };
         let run = self.following.get_mut(&coordinator).and_then(|following| following.run.as_mut());
         match run.filter(|_| is_hopeless) {

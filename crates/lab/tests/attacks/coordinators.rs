@@ -46,6 +46,18 @@ fn calls_that_lead_to_no_plan_are_answered_only_now_and_then() {
 }
 
 #[test]
+fn of_two_who_call_the_roll_at_once_only_one_makes_a_plan() {
+    let cast = Cast::new(7, &SEED);
+    let (mut stage, roll, bench) = (Stage::multiplying(&cast), usual_roll(&cast), SuspectList::default());
+    bench.miss(cast.keys[roll[0]].signing.public());
+    stage.sim.set_suspect_list(roll[1], bench);
+    (0..7).for_each(|place| stage.sim.set_delay(place, TIMEOUT / 50));
+    assert!(stage.finishes_despite(&[]));
+    let calls = stage.wire.sent().into_iter().filter(|it| matches!(it.message, Message::Call { .. }));
+    assert_eq!((BTreeSet::from_iter(calls.map(|call| call.from)).len(), stage.wire.plans().len()), (2, 1));
+}
+
+#[test]
 fn a_turn_that_is_passed_to_everybody_is_not_taken_by_all() {
     let cast = Cast::new(13, &SEED);
     let (mut stage, liar) = (Stage::multiplying(&cast), usual_roll(&cast)[12]);

@@ -150,6 +150,10 @@ fn a_coordinator_that_never_falls_back_and_spoils_its_own_attempts_loses_its_tur
             let (mut stage, fallbacks, roll) = staged(N, &input(), CUBES);
             let (liar, honest, followers) = (roll[0], &roll[1..], roll[CREW..].to_vec());
             honest.iter().for_each(|&place| stage.sim.set_suspect_list(place, benches[place].clone()));
+            // Nor does it let the next in turn go first.
+            let own = SuspectList::default();
+            own.mark_coordinator(stage.sim.cast.keys[roll[1]].signing.public(), 100.0);
+            stage.sim.set_suspect_list(liar, own);
             honest.iter().filter(|_| has_fallen_back).for_each(|&place| fallbacks[place].take());
             match slights_followers {
                 true => stage.rewrite(liar, move |to, word| (!followers.contains(&to)).then_some(word)),
