@@ -57,8 +57,11 @@ pub(super) fn choose(
     let due = |it: &&&Candidate| if common.is_empty() { it.age >= RIPE } else { their_turn && it.age >= OVERDUE };
     let mut ripe = rare.iter().filter(due).map(|it| holders[&it.name]);
     let group = if tries == 0 { ripe.next() } else { safest(ripe, tries).filter(|_| common.is_empty()) };
+    let is_small = |it: &&Candidate| it.elements <= BATCH_ELEMENTS;
     let chosen = match group {
         Some(group) => fill(rare.iter().filter(|it| holders[&it.name] == group)),
+        // Sealing a large one takes seconds, so it may be what has failed.
+        None if tries % 2 == 1 && common.iter().any(is_small) => fill(common.iter().filter(|it| is_small(it))),
         None => fill(common.iter()),
     };
     (!chosen.is_empty()).then_some(chosen)
@@ -147,6 +150,13 @@ mod tests {
         assert_eq!(chosen_after(&[trap, other_trap, disowned], true, 1), [2]);
         let by_lot = (1..40).flat_map(|tries| chosen_after(&[trap, other_trap, disowned], true, 2 * tries));
         assert_eq!(BTreeSet::from_iter(by_lot), [0, 1, 2].into());
+    }
+
+    #[test]
+    fn a_large_upload_that_keeps_failing_takes_turns_with_the_others() {
+        let (large, small) = ((0, 2 * BATCH_ELEMENTS, 9, ALL), (1, 9, 0, ALL));
+        assert_eq!([0, 1, 2].map(|tries| chosen_after(&[large, small], true, tries)), [[0], [1], [0]]);
+        assert_eq!(chosen_after(&[large], true, 1), [0]);
     }
 
     #[test]

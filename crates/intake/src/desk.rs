@@ -6,21 +6,22 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::poll_immediate;
-use ledgerline_committee::{PublicKey, UploadError};
+use ledgerline_committee::{PublicKey, Task, UploadError};
 use ledgerline_ledger::{Extent, Position, State};
 use ledgerline_messages::saving::{
     DRIVERS_ROWS, DRIVERS_UPLOADS, Fate, Filing, MAX_ROWS, Manifest, Offer, Papers, Recall, Recalled, Refusal,
     TAG_BYTES,
 };
 use ledgerline_seat::{Index, Seat};
-use ledgerline_sharing::Fp;
+use ledgerline_sharing::{Digest, Fp};
 use ledgerline_tasks::spill::SpillStore;
 use tokio::sync::{Semaphore, watch};
 use tokio::time::{Instant, timeout};
 
 use super::accounts::Accounts;
-use super::pool::{Admission, LARGE_ROOM, Piece, Pool};
+use super::pool::{Admission, LARGE_ROOM, Piece, Pool, Pooled};
 use super::staged::Signatures;
+use super::trial::Claims;
 use crate::blocking;
 
 /// How long an offer waits for room, or for this member to see in the log what the driver has seen there.
@@ -40,6 +41,7 @@ pub(super) struct Desk {
     /// Its receivers wake when an upload or a piece comes.
     pub(crate) pool: watch::Sender<Pool>,
     pub(crate) signatures: watch::Sender<Signatures>,
+    pub(crate) claims: watch::Sender<Claims>,
     pub(crate) accounts: Accounts,
     index: watch::Receiver<Index>,
     openers: Arc<Semaphore>,
@@ -52,6 +54,7 @@ impl Desk {
         Self {
             pool: watch::Sender::default(),
             signatures: watch::Sender::default(),
+            claims: watch::Sender::default(),
             accounts: Accounts::new(seat.clone()),
             index: seat.index(),
             openers: Arc::new(Semaphore::new(OPENERS)),
@@ -98,6 +101,17 @@ impl Desk {
     pub(crate) fn places_of(&self, driver: &PublicKey) -> Vec<(u64, Position)> {
         let index = self.index.borrow();
         index.uploads_of(driver).iter().filter_map(|&number| Some((number, index.get(number)?.position))).collect()
+    }
+
+    /// A task of this seat's committee.
+    pub(crate) fn task(&self, work: Digest) -> Arc<Task> {
+        let (network, committee) = (self.seat.node.network().id_with_rules(), self.seat.committee.clone());
+        Arc::new(Task { network, work, committee, senders: None })
+    }
+
+    pub(crate) fn refuse_invalid(&self, pooled: &Pooled) {
+        tracing::warn!(driver = %pooled.papers.manifest.driver, "an upload failed the validity test");
+        self.pool.send_modify(|pool| pool.refuse(pooled, Refusal::Invalid, Instant::now()));
     }
 
     /// Drops from the pool what no batch will take.
@@ -239,8 +253,6 @@ fn is_over_quota(rows: u64, manifest: &Manifest) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use ledgerline_sharing::Digest;
-
     use super::*;
 
     #[test]

@@ -13,16 +13,19 @@ mod quota;
 mod round;
 mod slices;
 mod staged;
+mod trial;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, Weak};
 
+use futures::FutureExt;
+use futures::future::join;
 use ledgerline_client::{blocking, lock};
-use ledgerline_committee::PublicKey;
 use ledgerline_committee::budget::Use;
+use ledgerline_committee::{Place, PublicKey};
 use ledgerline_ledger::{PartitionId, Position};
 use ledgerline_messages::saving::{AwaitSaved, Fate, Inquire, Introduce, Offer, Recall, Recalled, Refusal};
-use ledgerline_messages::wire::{BatchSignature, Follow, Secured};
+use ledgerline_messages::wire::{BatchSignature, Follow, Passed, Secured};
 use ledgerline_node_core::{Node, NodeError, log};
 use ledgerline_seat::Seating;
 use ledgerline_tasks::Tasks;
@@ -53,7 +56,8 @@ impl Intake {
         let open = |seat| {
             let desk = Arc::new(Desk::new(seat, spill_store.clone()));
             lock(&self.desks).insert(desk.seat.tenure.partition, Arc::downgrade(&desk));
-            round::make_batches(desk, tasks.clone())
+            let testing = trial::test_large_uploads(desk.clone(), tasks.clone());
+            join(round::make_batches(desk, tasks.clone()), testing).map(drop)
         };
         self.seating.each(open).await
     }
@@ -129,11 +133,22 @@ impl Intake {
 
     /// Takes a fellow's signature on a batch.
     pub fn take_signature(&self, from: PublicKey, signed: BatchSignature) {
-        if let Some(desk) = lock(&self.desks).get(&signed.partition).and_then(Weak::upgrade)
-            && let Some(seat) = desk.seat.committee.seat_of(&from)
-        {
+        if let Some((desk, seat)) = self.desk_with(signed.partition, &from) {
             desk.signatures.send_modify(|signatures| signatures.keep(seat, signed.batch, signed.signature));
         }
+    }
+
+    /// Takes a fellow's word on a large upload.
+    pub fn take_claim(&self, from: PublicKey, passed: Passed) {
+        if let Some((desk, seat)) = self.desk_with(passed.partition, &from) {
+            desk.claims.send_if_modified(|claims| claims.keep(seat, passed));
+        }
+    }
+
+    /// A partition's desk, and a fellow's seat there.
+    fn desk_with(&self, partition: PartitionId, fellow: &PublicKey) -> Option<(Arc<Desk>, Place)> {
+        let desk = lock(&self.desks).get(&partition)?.upgrade()?;
+        desk.seat.committee.seat_of(fellow).map(|seat| (desk, seat))
     }
 
     fn desk_of(&self, driver: &PublicKey) -> Result<Arc<Desk>, Fate> {

@@ -14,7 +14,7 @@
 use std::cmp::Reverse;
 use std::collections::{HashMap, VecDeque};
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use ledgerline_committee::{PublicKey, Upload};
@@ -23,6 +23,7 @@ use ledgerline_sharing::{Digest, Shares};
 use ledgerline_tasks::spill::Stowed;
 use tokio::time::Instant;
 
+use super::choice::BATCH_ELEMENTS;
 use super::quota::Quota;
 
 /// The room, in elements, for uploads of one piece: eight batches.
@@ -54,6 +55,8 @@ pub(super) struct Pooled {
     pub(crate) elements: usize,
     /// When its last piece came.
     pub(crate) since: Instant,
+    /// When it passed its [trial](super::trial), if it is large.
+    passed: OnceLock<Instant>,
 }
 
 /// A piece that has passed its checks.
@@ -128,6 +131,21 @@ impl Default for Pool {
 }
 
 impl Pooled {
+    /// Whether it needs a batch to itself, and a [trial](super::trial) before that.
+    pub(crate) fn is_large(&self) -> bool {
+        self.elements > BATCH_ELEMENTS
+    }
+
+    /// Notes that all of it is valid.
+    pub(crate) fn pass(&self, now: Instant) {
+        _ = self.passed.set(now);
+    }
+
+    /// Since when a batch may take it, if one may.
+    pub(crate) fn ready_since(&self) -> Option<Instant> {
+        if self.is_large() { self.passed.get().copied() } else { Some(self.since) }
+    }
+
     /// Some of its elements, unless the disk has lost them. It may block.
     pub(crate) fn read(&self, elements: Range<usize>) -> Option<Shares> {
         let each = self.papers.manifest.piece_elements();
@@ -194,9 +212,22 @@ impl Pool {
     }
 
     pub(crate) fn fate(&self, manifest: &Manifest, now: Instant) -> Fate {
-        match self.entry(manifest).filter(|entry| now < entry.idle_from()).and_then(Entry::whole) {
-            Some(_) => Fate::Held,
-            None => self.refusal(manifest, now).map_or(Fate::Unknown, Fate::Refused),
+        match self.is_held(manifest, now) {
+            true => Fate::Held,
+            false => self.refusal(manifest, now).map_or(Fate::Unknown, Fate::Refused),
+        }
+    }
+
+    /// Whether an upload is whole, and not idle.
+    pub(crate) fn is_held(&self, manifest: &Manifest, now: Instant) -> bool {
+        self.entry(manifest).is_some_and(|entry| now < entry.idle_from() && entry.whole().is_some())
+    }
+
+    /// Keeps an upload from going idle, because its trial has got further.
+    pub(crate) fn prolong(&mut self, pooled: &Pooled, now: Instant) {
+        if let Some(entry) = self.entry_mut(&pooled.papers.manifest).filter(|entry| now < entry.until) {
+            entry.until = now + LIFE;
+            entry.kept = entry.kept.max(entry.idle_from());
         }
     }
 
@@ -337,6 +368,7 @@ impl Pool {
                 pieces,
                 elements: entry.elements,
                 since: now,
+                passed: OnceLock::new(),
             }))
         };
         self.pooled.charge(driver, claim.elements, now);
@@ -355,7 +387,8 @@ impl Pool {
 
     /// The uploads that coordinators may choose from.
     pub(crate) fn on_offer(&self, now: Instant) -> impl Iterator<Item = &Arc<Pooled>> {
-        self.drivers.values().flatten().filter(move |entry| now < entry.until).filter_map(Entry::whole)
+        let live = self.drivers.values().flatten().filter(move |entry| now < entry.until);
+        live.filter_map(Entry::whole).filter(|pooled| pooled.ready_since().is_some())
     }
 
     /// Drops an upload, and remembers why for a while.

@@ -4,6 +4,7 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use ledgerline_committee::{Class, Context, Halt, Input, Place, Program};
 use tokio::time::Instant;
@@ -55,7 +56,7 @@ impl Program for Saving {
             name: pooled.name,
             driver: pooled.papers.manifest.driver,
             elements: pooled.elements,
-            age: pooled.since.elapsed(),
+            age: pooled.ready_since().map_or(Duration::ZERO, |since| since.elapsed()),
         };
         let (candidates, tries) = (Vec::from_iter(self.on_offer().iter().map(candidate)), self.tries.load(Relaxed));
         let names = choose(&candidates, offers, quorum, self.number % 2 == 1, tries)?;
@@ -77,7 +78,11 @@ impl Program for Saving {
     async fn run(&self, cx: &mut Context) -> Result<Tested, Halt> {
         let _running = self.attempts.clone();
         let uploads = self.chosen(cx.inputs()).ok_or(Halt::Abstained)?;
-        let (verdicts, contents) = slices::test_and_seal(cx, &self.desk.seat.format, &uploads).await?;
+        let format = &self.desk.seat.format;
+        let (verdicts, contents) = match &uploads[..] {
+            [upload] if upload.is_large() => (vec![true], slices::seal(cx, format, upload).await?),
+            _ => slices::test_and_seal(cx, format, &uploads).await?,
+        };
         let those = |is_valid| {
             Vec::from_iter(uploads.iter().zip(&verdicts).filter(|it| *it.1 == is_valid).map(|it| it.0.clone()))
         };
@@ -90,7 +95,7 @@ impl Saving {
     fn on_offer(&self) -> Vec<Arc<Pooled>> {
         let mut uploads: Vec<_> = self.desk.pool.borrow().on_offer(Instant::now()).cloned().collect();
         uploads.retain(|pooled| self.is_next(pooled));
-        uploads.sort_by_key(|pooled| pooled.since);
+        uploads.sort_by_key(|pooled| pooled.ready_since());
         uploads.truncate(MOST_OFFERED);
         uploads
     }
@@ -103,7 +108,7 @@ impl Saving {
         let in_turn = uploads.iter().all(|it| self.is_next(it) && drivers.insert(it.papers.manifest.driver));
         let fits = match uploads.len() {
             0 => false,
-            1 => true,
+            1 => uploads[0].ready_since().is_some(),
             _ => uploads.iter().map(|pooled| pooled.elements).sum::<usize>() <= BATCH_ELEMENTS,
         };
         (in_turn && fits).then_some(uploads)

@@ -4,7 +4,6 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_committee::Task;
 use ledgerline_ledger::{Batch, History, Partition, Rejection, Upload};
 use ledgerline_messages::saving::{Papers, Refusal};
 use ledgerline_seat::{Bid, Seat};
@@ -75,15 +74,9 @@ impl Round {
         let seat = &desk.seat;
         let (number, previous) = (partition.extent.batches, partition.head);
         let work = Digest::of("saving a batch", &(seat.tenure.partition, number, previous));
-        let task = Task {
-            network: seat.node.network().id_with_rules(),
-            work,
-            committee: seat.committee.clone(),
-            senders: None,
-        };
         let attempts = Arc::<()>::default();
         let saving = Saving { desk: desk.clone(), number, tries: 0.into(), attempts: attempts.clone() };
-        let running = tasks.stand_by(Arc::new(task), seat.place, saving);
+        let running = tasks.stand_by(desk.task(work), seat.place, saving);
         let (staged, submitting, turn) = (VecDeque::new(), JoinSet::new(), tasks.turn(&seat.committee, &work));
         Self {
             desk,
@@ -239,10 +232,7 @@ impl Round {
 /// Drops an attempt's invalid uploads, and writes the rest to disk. Returns those, if there are any and they are safe.
 async fn stage(desk: &Desk, number: u64, name: Digest, tested: Tested) -> Option<Vec<Upload>> {
     let Tested { invalid, valid, contents, .. } = tested;
-    for pooled in &invalid {
-        tracing::warn!(driver = %pooled.papers.manifest.driver, "an upload failed the validity test");
-        desk.pool.send_modify(|pool| pool.refuse(pooled, Refusal::Invalid, Instant::now()));
-    }
+    invalid.iter().for_each(|pooled| desk.refuse_invalid(pooled));
     let papers: Vec<_> = valid.iter().map(|pooled| pooled.papers.clone()).collect();
     let seat: Arc<Seat> = (!papers.is_empty()).then(|| desk.seat.clone())?;
     let write = move || {

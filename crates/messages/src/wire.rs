@@ -55,6 +55,19 @@ pub enum Message {
     Ready(Ready),
     /// The bytes a second that the sender can send have changed.
     Rate(u64),
+    /// Within a committee that is testing a large upload.
+    Passed(Passed),
+}
+
+/// How much of a large upload the sender knows to be valid.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Passed {
+    /// Whose pool it is in.
+    pub partition: PartitionId,
+    /// The digest of its papers.
+    pub upload: Digest,
+    /// So many of its first stretches.
+    pub stretches: u32,
 }
 
 /// A member's signature on a batch, for whichever member puts that in the log.

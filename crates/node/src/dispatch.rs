@@ -82,6 +82,7 @@ impl Parts {
             Message::Vote(vote) => self.jobs.take_vote(&from, &vote),
             Message::Order(order) => self.jobs.take_order(&from, &order),
             Message::Signed(signed) => self.intake.take_signature(from, signed),
+            Message::Passed(passed) => self.intake.take_claim(from, passed),
         }
     }
 

@@ -20,6 +20,8 @@ use super::{failures, kernel};
 
 /// How many machines the drivers use.
 const PHONES: usize = 2;
+/// A device that is sending so many trips sends nobody else's, so they go from the analyst's.
+const MANY_TRIPS: usize = 12_288;
 /// How soon a driver sends trips again that failing disks have refused.
 const RESEND: Duration = Duration::from_secs(5);
 
@@ -139,7 +141,8 @@ impl Clients {
     pub fn contribute(&self, driver: usize, trips: Vec<Trip>) {
         let (record, index) = (self.record.clone(), lock(&self.record).contributions.len());
         lock(&record).contributions.push(Contribution { driver, trips: trips.clone(), sent: now(), outcome: None });
-        let (phone, mut driver) = (self.phones[index % PHONES].clone(), self.driver(driver));
+        let phone = if trips.len() < MANY_TRIPS { &self.phones[index % PHONES] } else { &self.analyst };
+        let (phone, mut driver) = (phone.clone(), self.driver(driver));
         kernel::spawn(phone.machine, async move {
             let (client, courier) = phone.parts();
             client.ready().await;
