@@ -207,6 +207,8 @@ features! {
         RemadeSummaries,
         /// A pack that may be all that is left of its sources outlasts a new number of indexed rows.
         LastPacks,
+        /// The last retired batches are not given up while that would take the keys of an object that is a last copy.
+        LastObjects,
         /// A boundary stays announced only while its objects can be retired.
         VoidAnnouncements,
         /// A run on a sample reads all that was saved until it, and the runs of one series use up nothing of each other's.

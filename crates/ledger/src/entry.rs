@@ -383,6 +383,10 @@ pub enum Rejection {
     Sample(#[from] crate::BadSample),
     #[error(transparent)]
     Revision(#[from] crate::BadRevision),
+    #[error(
+        "that would take the key of a later object, which is all that is left of its trips; try again once it is retired, or give it up too"
+    )]
+    LastCopy,
 }
 
 impl Rejection {

@@ -262,6 +262,14 @@ impl Partition {
         self.set_retired(&self.retired.packs());
     }
 
+    /// Whether giving some batches up would take the tables along, and so others of which only an object is left. Those are about to
+    /// be retired by force, unless the groups give them up too.
+    pub(crate) fn would_strand(&self, batches: &Ranges, roster: &Roster) -> bool {
+        self.retiring.table.is_some()
+            && self.archived_batches().without(batches).is_empty()
+            && !self.only_archived(roster).without(batches).is_empty()
+    }
+
     /// Follows a loss. If that took every retired batch, or every batch, the tables go too. Says whether any retired batch stood on one.
     pub(crate) fn give_up_tables(&mut self) -> bool {
         let stood = self.retiring.table.is_some() && self.archived_batches().is_empty();

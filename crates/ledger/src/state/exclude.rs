@@ -122,6 +122,9 @@ impl State {
 
     /// Gives up some of the batches that are `lost`.
     fn lose(&mut self, id: PartitionId, lost: &Ranges, batches: &Ranges) -> Result<(), Rejection> {
+        if self.has(Feature::LastObjects) && self.partition(id)?.would_strand(batches, &self.roster) {
+            return Err(Rejection::LastCopy);
+        }
         let (rules, at, partition) = (self.rules(), self.next(), self.partition_mut(id)?);
         let were_archived = batches.meets(&partition.archived_batches());
         let first_saved = partition.give_up(rules, at, lost, batches)?;

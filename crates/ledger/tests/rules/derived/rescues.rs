@@ -54,6 +54,17 @@ fn a_table_that_few_hold_is_not_forgotten_while_it_is_all_that_is_left_of_some_b
 }
 
 #[test]
+fn giving_up_every_retired_object_does_not_take_the_key_of_one_that_is_all_that_is_left_of_its_batches() {
+    let (mut log, table) = retired();
+    lose(&mut log, ALL, (3..4).into());
+    let unreadable = Target::Unreadable { partition: FIRST, begun_ms: log.now.time_ms, batches: (0..2).into() };
+    assert_eq!(exclude(&mut log, unreadable.clone(), 3), Err(Rejection::LastCopy));
+    log.retire(4).unwrap();
+    exclude(&mut log, unreadable, 3).unwrap();
+    assert_eq!((log.first().standing_table(), log.first().archived_batches()), (Some(&table), (2..4).into()));
+}
+
+#[test]
 fn an_object_that_is_to_be_made_again_stands_for_its_lost_shares_unless_it_differed() {
     for differs in [false, true] {
         let (mut log, _) = ripe();
