@@ -9,6 +9,7 @@ use ledgerline_query::{Answer, Question, StandardErrors, budget};
 use ledgerline_sharing::Digest;
 use tokio::runtime::Runtime;
 
+use crate::exclusions::{load, trips};
 use crate::handoffs::apart_from_the_council;
 use crate::harness::{eventually, in_time};
 use crate::jobs::loaded;
@@ -27,6 +28,29 @@ fn a_panic_in_a_job_ends_the_nodes_part_in_it_and_not_the_node() {
         assert_eq!(network.running().len(), 4);
         fs::read_to_string(network.log(3)).unwrap().matches("takes no more part in it").count() >= 2
     });
+}
+
+#[test]
+fn a_panic_in_the_making_of_a_derived_batch_costs_the_node_that_batch_once_and_no_other() {
+    let (network, _) = loaded("--nodes 4 --partition-rows 511", 8);
+    network.run(&["query", "SELECT count(*) FILTER (WHERE tip_cents > 0) FROM trips"]).ok();
+    network.corrupt(3, "dawdler --delay 0s --panicking");
+    let has_columns = || {
+        assert_eq!(network.running().len(), 4);
+        let partition = &network.status()["partitions"][0];
+        partition["derived"]["tipped"] == partition["batches"]
+    };
+    let given_up = || {
+        let log = fs::read_to_string(network.log(3)).unwrap();
+        let lines = log.lines().filter(|line| line.contains("cannot make this derived batch"));
+        Vec::from_iter(lines.map(|line| line.split_once("batch").unwrap().1.to_owned()))
+    };
+    // Each upload is a row group. The node panics only at those whose sealing it has coordinated, which is one in four.
+    for seed in (2..200).take_while(|_| given_up().len() < 2) {
+        load(&network, &trips(&network, seed, &format!("driver-{seed}")));
+        eventually("the others have made its columns", has_columns);
+    }
+    assert!(matches!(&given_up()[..], [first, second] if first != second), "{:?}", given_up());
 }
 
 #[test]

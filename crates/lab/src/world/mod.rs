@@ -9,6 +9,7 @@ mod command;
 pub(crate) mod committee;
 mod council;
 mod disk;
+mod drawn;
 mod failures;
 mod heckler;
 mod kernel;

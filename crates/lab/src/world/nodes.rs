@@ -15,6 +15,7 @@ use ledgerline_sharing::Seed;
 
 use super::council::Council;
 use super::disk::{Disk, Image};
+use super::drawn::CITIES;
 use super::links::{self, Line};
 use super::system::now;
 use super::tap::{Sightings, Watcher};
@@ -219,12 +220,12 @@ fn charter(scenario: &Scenario, founders: &Founders, ids: &[PublicKey], notary: 
     let names = |names: &[&str]| names.iter().map(|&name| name.to_owned()).collect();
     let seat = |machine: usize| CouncilSeat { id: ids[machine], address: links::address(machine) };
     Ok(Charter {
-        schema: Schema::new(names(&["accra", "lima", "oslo"]), names(&["bolt", "uber"]))?,
+        schema: Schema::new(names(&CITIES), names(&["bolt", "uber"]))?.with_costs(vec![scenario.cost])?,
         parameters: Parameters {
             committee_size: scenario.committee as u32,
             epoch_ms: scenario.epoch.as_millis() as u64,
             grace_ms: (scenario.epoch / 3).min(Duration::from_secs(20)).as_millis() as u64,
-            min_drivers: 1,
+            min_drivers: scenario.min_drivers,
             version_gap: 0,
             edition_ms: 0,
             // Nobody here approves questions, and the filtered median is not a standard one.

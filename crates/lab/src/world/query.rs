@@ -5,6 +5,8 @@ use std::collections::BTreeMap;
 use dashu_ratio::RBig;
 use ledgerline_query::{Question, StandardErrors, Trip, Value};
 
+use super::drawn::Drawn;
+
 /// A question whose meaning is written out here, without the planner.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Query {
@@ -24,6 +26,7 @@ pub enum Query {
     TipsByDriver,
     /// It reads running figures, and any driver who is missing or extra shows in it.
     MedianDriver,
+    Drawn(Drawn),
 }
 
 impl Query {
@@ -32,6 +35,7 @@ impl Query {
 
     pub fn question(self) -> Question {
         let sql = match self {
+            Self::Drawn(drawn) => return Question::Sql(drawn.sql()),
             Self::Slope => {
                 let (formula, filter) = ("tip_cents ~ 0 + distance_m".into(), Some("duration_s >= 600".into()));
                 return Question::Regression { formula, filter, errors: StandardErrors::Classical };
@@ -73,6 +77,7 @@ impl Query {
     fn key(self, trip: &Trip) -> Option<Value> {
         match self {
             Self::Totals | Self::FilteredMedian | Self::Slope | Self::TakeRate | Self::TipsByDriver => None,
+            Self::Drawn(_) => unreachable!("it has cells of its own"),
             Self::Medians | Self::CountedQuartiles | Self::MedianDriver => Some(Value::Text(trip.city.clone())),
             Self::Quartiles | Self::Sixteenths => {
                 trip.started_at.local().format("%H").to_string().parse().ok().map(Value::Integer)
@@ -103,6 +108,7 @@ impl Query {
                 let metres = |driver| sum(&|other, trip| (other == driver).then_some(trip.distance_m.into()));
                 vec![Value::Integer(sum(&|driver, trip| (trip.tip_cents > 0).then(|| metres(driver))))]
             }
+            Self::Drawn(drawn) => return drawn.rows(trips),
             Self::MedianDriver => return median_drivers(trips),
             _ => return self.cells(&Vec::from_iter(trips.iter().map(|it| it.1))),
         };

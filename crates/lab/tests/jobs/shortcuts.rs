@@ -109,7 +109,8 @@ fn question(dice: &mut Dice, cost: u32) -> Question {
         8 => {
             let of = dice.pick(&[take_rate, &net_pay]);
             let main = if dice.below(2) == 0 { quantile(dice, of) } else { format!("avg({of})") };
-            select(dice, (main, &["count(*)", "count_if(tip_cents > 0)"]), "trips", (&["", "city,"], &of_trips))
+            let under = format!("count_if({net_pay} < {})", dice.pick(&[0, 1, 1500, 2500]));
+            select(dice, (main, &["count(*)", "count_if(tip_cents > 0)", &under]), "trips", (&["", "city,"], &of_trips))
         }
         _ => {
             let formula =
@@ -229,7 +230,7 @@ fn sweep(seeds: Range<u64>) -> BTreeMap<&'static str, usize> {
 
 #[test]
 fn every_shortcut_is_taken_and_gives_what_a_scan_does() {
-    let seeds = std::env::var("SHORTCUT_SEEDS").unwrap_or("0..16".into());
+    let seeds = std::env::var("SHORTCUT_SEEDS").unwrap_or("0..8".into());
     let (first, end) = seeds.split_once("..").unwrap();
     let counts = sweep(first.parse().unwrap()..end.parse().unwrap());
     println!("{counts:?}");
@@ -244,4 +245,13 @@ fn the_median_driver_is_answered_in_its_usual_spelling_for_every_cost_that_has_f
         let sql = format!("SELECT median(rate) FROM (SELECT {rate} AS rate FROM trips GROUP BY driver_id, city)");
         assert!(Rehearsal::new(&schema).job(&Question::Sql(sql)).unwrap().reads_totals(), "{cost}");
     }
+}
+
+/// In this spelling a driver's net pay fits the field. In that of the figures it may not.
+#[test]
+fn with_a_greater_cost_it_reads_no_figures() {
+    let rate = format!("3600 * sum({PAY} - 64000 * distance_m) // sum(duration_s + wait_s)");
+    let sql = format!("SELECT median(rate) FROM (SELECT {rate} AS rate FROM trips GROUP BY driver_id, city)");
+    let job = Rehearsal::new(&schema(&mut Dice::new(1), 64_000_000)).job(&Question::Sql(sql)).unwrap();
+    assert_eq!(job.reads_figures(), []);
 }

@@ -6,7 +6,7 @@ use std::path::Path;
 
 use ledgerline_archive::{DiskStore, Store as _};
 use ledgerline_disk::Dir;
-use ledgerline_ledger::{Derived, Kind, Partition, Ranges, State, Target};
+use ledgerline_ledger::{Derived, Kind, Partition, Ranges, Resolution, State, Target};
 use ledgerline_sharing::Fp;
 use ledgerline_store::Store;
 
@@ -66,6 +66,11 @@ impl Run {
                     .ok_or(Violation::Crashed(format!("{found:?} may repeat lost trips")))?;
             }
             RetiringStep::SendNothing(driver) => self.clients.withdraw_nothing(driver),
+            RetiringStep::RaiseBound(rows) => {
+                self.resolve(Resolution::RaiseBound(rows));
+                let is_raised = |state: &State| state.roster().groups().partition_rows(&self.nodes.network) == rows;
+                self.until("the bound is raised", |state| is_raised(state).then_some(()))?;
+            }
         }
         Ok(())
     }

@@ -61,13 +61,15 @@ pub enum RetiringStep {
     CheckBereft(Vec<usize>),
     /// A driver who has no trips withdraws, which saves an empty upload.
     SendNothing(usize),
+    /// The groups let a partition hold so many rows.
+    RaiseBound(u64),
 }
 
 fn step(step: RetiringStep) -> Step {
     Step::Retiring(step)
 }
 
-fn all_of(kind: Holds) -> Range<u64> {
+pub(super) fn all_of(kind: Holds) -> Range<u64> {
     Derived { kind, index: 0 }.number()..Derived { kind, index: u32::MAX }.number()
 }
 
@@ -199,6 +201,16 @@ impl Scenario {
         let pack = Derived::pack(retired as u32).number();
         let losses = [LoseShares(retired..retired + 1), LoseShares(pack..pack + 1), AwaitBoundary(retired + 1)];
         scenario.at(SECOND / 2 + dice.up_to(SECOND), losses.map(step).into_iter().chain([Step::Settle]));
+        scenario
+    }
+
+    /// With so small a charter, a summary has room for the totals of 808 drivers.
+    pub(super) fn many_drivers() -> Self {
+        let mut scenario = Self { partition_rows: 1500, ..Self::calm(4, vec![WIDE_LINE; 4], SECOND * 60) };
+        scenario.at(Duration::ZERO, [step(RetiringStep::RaiseBound(6000))]);
+        scenario.load(820, 1);
+        let archive = Step::Keys(KeyStep::Archive(INDEXED_ROWS, SECOND));
+        scenario.at(Duration::ZERO, [archive, step(RetiringStep::Await(Retired::Logged)), Step::Ask(Query::Medians)]);
         scenario
     }
 
