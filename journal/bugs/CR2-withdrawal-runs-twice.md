@@ -10,6 +10,6 @@
 
 **Fix.** It counts the uploads that it means once, and [ends when those are gone](../withdrawals-in-order.md). A refusal of its entry, as after an hour away, is believed only if they are not.
 
-**Test.** `a_withdrawal_that_goes_on_after_a_handoff_spares_the_corrected_file` and `a_withdrawal_that_goes_on_after_a_decree_spares_the_corrected_file` in `network/racing.rs`. Both failed first.
+**Test.** `a_withdrawal_that_goes_on_after_a_handoff_spares_the_corrected_file` and `a_withdrawal_that_goes_on_after_a_decree_spares_the_corrected_file` in `network/racing.rs`. Both fail without the fix.
 
 **Cost.** None.

@@ -11,6 +11,6 @@
 **Fix.** A refusal is believed only if the state lacks the job, and the history too if the state may have forgotten it. `cancel` reads the history likewise, and [`withdraw`](CR2-withdrawal-runs-twice.md) goes by the exclusions, which are never forgotten.
 The groups' resolutions and exclusions are `Repeated` while they are in force. `group approve` still says that a forgotten job is not running.
 
-**Test.** `a_request_and_its_cancellation_still_count_once_the_state_has_forgotten_their_job` in `network/rejoining.rs`.
+**Test.** `a_request_and_its_cancellation_still_count_once_the_state_has_forgotten_their_job` in `network/rejoining.rs`. It fails without the look at the history.
 
 **Cost.** An ordinary refusal reads no more than it did.

@@ -10,6 +10,6 @@
 
 **Fix.** A driver with a lost upload also reads its account, and begins at the first key that is not withdrawn. The log took such a withdrawal already. A page is told only the first key, and begins there unless that is withdrawn.
 
-**Test.** `an_upload_in_an_object_that_is_given_up_can_be_withdrawn_and_its_key_is_erased` in `network/bereft.rs`, which failed first.
+**Test.** `an_upload_in_an_object_that_is_given_up_can_be_withdrawn_and_its_key_is_erased` in `network/bereft.rs`, which fails without the fix.
 
 **Cost.** One or two more calls, for such drivers only.
