@@ -11,6 +11,7 @@ those that are open, and [an earlier table](../earlier-figures.md#what-the-fixes
 - [K83. With epochs of seconds, packing may not end](K83-packing-and-short-epochs.md)
 - [K82. In a large network jobs nearly always wait for a partition under repair](K82-repairs-slow-jobs.md)
 - [N4, N5, N8, N10. What nothing in a file shows](N4-N5-N8-N10-what-no-file-shows.md)
+- [AS7. The time zones are out of date](AS7-old-time-zones.md)
 
 ## Partly fixed
 
@@ -54,6 +55,16 @@ those that are open, and [an earlier table](../earlier-figures.md#what-the-fixes
 - [C38. Clocks that were wrong at the switch misdated trips for good](C38-wrong-clocks-at-the-switch.md)
 - [OP27. A node signed on what was left of `data`, and a late mount hid the trips](OP27-whole-storage.md)
 - [PG30. Stacked orders counted their minutes twice](PG30-stacked-orders.md)
+- [AR3. Owners that died without a seat were missed only within an hour](AR3-owners-without-a-seat.md)
+- [AR4. An object was given up though a former owner had come back with its fragments](AR4-former-owner-comes-back.md)
+- [FI12, FI13, UL4, UL6. A harmless column contradicted its row](FI12-FI13-UL4-UL6-cells-that-disagree.md)
+- [GT1. After `--unpledged`, archived trips never came back, with every fragment on disk](GT1-heirs-never-get-the-archive-back.md)
+- [OT1. A study that ran at the switch was refused, and its uploads stayed used up](OT1-study-refused-at-the-switch.md)
+- [OT4. One councillor who installed 30 s late kept the log stopped](OT4-late-councillor.md)
+- [PG51 to PG59. Operators were told that lost data was safe](PG51-PG59-lost-data-called-safe.md)
+- [ST1, ST9, ST10. One approved question gave the trip of the one driver who was in two cells](ST1-ST9-ST10-one-driver-in-two-cells.md)
+- [ST4, UL9. A run left out trips that were saved before it](ST4-UL9-late-trips-in-a-series.md)
+- [Several coordinators of one task made their plans at once](rivals-plan-at-once.md)
 
 ## Fixed
 
@@ -382,3 +393,34 @@ those that are open, and [an earlier table](../earlier-figures.md#what-the-fixes
 - [A very deep Parquet schema overflowed the stack of `load`](deep-parquet-schema.md)
 - [One file took two uploads, if another device withdrew meanwhile](one-file-in-two-uploads.md)
 - [JB8. A spent petition was called carried out during a later loss](JB8-a-spent-petition-by-an-old-state.md)
+- [AS1, AS2. Array formulas and newer conditional formats were missed](AS1-AS2-workbooks.md)
+- [AS8. A trap in the importer gave no message](AS8-a-trap-in-the-importer.md)
+- [AV2. After the whole archive was given up, some drivers could neither send nor withdraw](AV2-stuck-after-the-archive-is-given-up.md)
+- [AV4. When most nodes stood aside, the archive could not be read, and was given up whole](AV4-nodes-stand-aside.md)
+- [CR1. A `contribute` that was cut off sent a withdrawn file again](CR1-sender-undoes-a-withdrawal.md)
+- [CR2. A `withdraw` that was cut off took back the corrected file too](CR2-withdrawal-runs-twice.md)
+- [CR3. Reads that failed for seconds were taken for a loss](CR3-failed-reads-taken-for-a-loss.md)
+- [CR4. A `query` that had been away was told "refused" of a job that was published](CR4-away-and-told-refused.md)
+- [FI1, FI8. Trips lost time that they had not shared](FI1-FI8-shared-time.md)
+- [FI11. A cash tip was taken off the app's pay](FI11-cash-taken-off-the-pay.md)
+- [FI16. `load` made two drivers of an id with a space beside it](FI16-padded-driver-id.md)
+- [FI17. Empty headings made a small file take gigabytes](FI17-empty-cells-fill-memory.md)
+- [FI18, PG48. A copy counted twice, and a second order not at all](FI18-PG48-copies.md)
+- [FI19. Notes with an end and a length counted twice](FI19-ends-sent-twice.md)
+- [FI2, AS6, UL3. Columns of a known export were passed over](FI2-AS6-UL3-columns-of-exports.md)
+- [FI3, FI4, FI15, UL5. Times were put on the wrong clock](FI3-FI4-FI15-UL5-moved-hours.md)
+- [FI5, FI6, FI7, FI14. What was carried down could not be corrected](FI5-FI6-FI7-FI14-carrying-down.md)
+- [FI9, FI10. Money on a line that made no trip was dropped](FI9-FI10-money-in-no-trip.md)
+- [FT11. A node that was restarted at once found its port in use](FT11-address-in-use.md)
+- [GT2. An upload in an object that was given up could not be withdrawn](GT2-given-up-uploads-kept-their-keys.md)
+- [One large upload held up every other driver of its partition](HC2-a-large-upload-holds-up-the-rest.md)
+- [OT2, OT3. Before the switch, a node waited for good on an old copy, or on a new disk](OT2-OT3-folders-before-the-switch.md)
+- [OT5. Only the first missing part was named, and `accept-data` gave up all of them](OT5-only-one-part-named.md)
+- [OT6. A node with an empty `data/fragments` never finished leaving](OT6-empty-fragments-folder.md)
+- [OT7. After a failed switch the old program could not be put back](OT7-no-way-back.md)
+- [PG46, PG47, PG69. Answers went to the wrong file, and were asked again of the right one](PG46-PG47-PG69-answers-of-another-file.md)
+- [PG49, AS3, AS4. A study took dates that nobody gave](PG49-AS3-AS4-a-studys-dates.md)
+- [PG67, PG68, PG71. Dead ends and wrong words on the driver's page](PG67-PG68-PG71-dead-ends-on-the-page.md)
+- [PG70. A sending counted wrongly, and was forgotten](PG70-what-a-sending-says.md)
+- [RC1. A paused `withdraw` left 5 trips of a file whose receipt said 25](RC1-paused-withdrawal.md)
+- [ST3. A series showed a raise where only its reference city had changed](ST3-moved-reference.md)

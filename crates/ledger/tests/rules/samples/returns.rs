@@ -128,3 +128,19 @@ fn a_standing_studys_run_that_is_refused_leaves_its_uploads_to_others() {
         assert_eq!(log.treats(later)(upload, &drivers[usize::from(sample.is_none())]), COUNTS);
     }
 }
+
+mod open_bugs {
+    use super::*;
+
+    /// OT1. What it had opened is public, and a second study of the same uploads could be set against that.
+    #[test]
+    #[should_panic(expected = "its analyst has no second go")]
+    fn a_study_that_a_switch_ends_halfway_can_be_made_again() {
+        let mut log = founded_under(4);
+        let (job, _) = log.grow_and_study(0..8);
+        log.open_a_round(job);
+        log.switch_to(5);
+        log.refuse(job);
+        assert_eq!(log.study().1.since, Some(Position(0)), "its analyst has no second go");
+    }
+}
