@@ -32,6 +32,8 @@ One file for each decision: the problem, the options that were tried, their numb
 - [Excluding uploads, and ending jobs](exclusions.md): withdrawing, revoking and giving up uploads
 - [Adding cities](adding-cities.md): headers have spare places, which a resolution names
 - [`saved_at`](saved-at.md): a public date, by which a job can skip old rows
+- [A withdrawal and a file happen in one order, however long a device stops](withdrawals-in-order.md): an empty upload gives notice of a withdrawal, and no outcome rests on a timer
+- [Testing large uploads beside the batches](testing-large-uploads.md): a large upload is tested in stretches, so that small ones go on
 
 ## Drivers' files
 
@@ -46,6 +48,8 @@ One file for each decision: the problem, the options that were tried, their numb
 - [A trip that resembles a saved one](resembling-trips.md): a trip is new, the same work, or asked about
 - [Asking only what could change a figure](fewer-questions.md): a column is passed over if its heading and every cell are harmless
 - [One importer, as WebAssembly](one-importer.md): the page runs the Rust importer
+- [Which files a driver's answers hold for](remembered-answers.md): answers hold for a file that continues theirs, and are suggestions for any other
+- [Nothing in a driver's file is saved on a guess](nothing-on-a-guess.md): every reading starts from the file, and one gate asks
 
 ## Questions
 
@@ -79,6 +83,7 @@ One file for each decision: the problem, the options that were tried, their numb
 - [Samples: studying the past](samples.md): a quarter of the drivers are counted only by samples
 - [Revising a study](revisions.md): further questions on a study's own trips
 - [Spending a pool by mistake](spending-a-pool-by-mistake.md): a doomed study is stopped before review
+- [Figures over drivers](figures-over-drivers.md): every value that a job opens, and the test of drivers who are in two cells
 
 ## Running jobs
 
@@ -90,6 +95,8 @@ One file for each decision: the problem, the options that were tried, their numb
 - [A saturated committee](saturation.md): slow members are excused from chunks
 - [One failure detector, and waits in true time](one-detector.md): one module decides that a peer is silent
 - [A timeout does not cancel](timeouts-and-cancellations.md): a job outlives its command's timeout
+- [Taking a shortcut only where it fits](shortcuts-that-fit.md): a shortcut names every clause of the questions that it takes
+- [What ends a derived batch](what-ends-a-derived-batch.md): one match over kinds and events
 
 ## The main job's speed
 
@@ -154,6 +161,7 @@ One file for each decision: the problem, the options that were tried, their numb
 - [The median driver over all history](drivers-totals.md): the summary keeps each driver's totals
 - [The archive's pace, and its cost over a life](archives-pace.md): it has not been shown to keep up
 - [Why the archive is off by default](archive-off-by-default.md): its last known losses, and what was done about each
+- [Reading fragments wherever they are](fragments-wherever-they-are.md): readers ask beyond the owners, and nothing is given up that a node has
 
 ## The log
 

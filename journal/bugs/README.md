@@ -424,3 +424,13 @@ those that are open, and [an earlier table](../earlier-figures.md#what-the-fixes
 - [PG70. A sending counted wrongly, and was forgotten](PG70-what-a-sending-says.md)
 - [RC1. A paused `withdraw` left 5 trips of a file whose receipt said 25](RC1-paused-withdrawal.md)
 - [ST3. A series showed a raise where only its reference city had changed](ST3-moved-reference.md)
+- [AV1. The median driver is wrong after the boundary has moved back](AV1-figures-after-the-boundary-moves-back.md)
+- [AV3, AW3 and RC2. Figures outlive their rows, and hold each handoff for two minutes](AV3-AW3-RC2-figures-outlive-their-rows.md)
+- [AW1. With a summary, a quantile with `FILTER` gives one driver's pay, and 0 for no trips](AW1-filter-skips-the-ten-drivers.md)
+- [AW2. An unused sum stalls the median driver for three minutes](AW2-unused-sum-stalls-the-median-driver.md)
+- [AW4. A first cost of 0 ends every node, and a large one is refused or stored wrongly](AW4-a-cost-of-zero-ends-every-node.md)
+- [DV1. A partition with too many drivers for its totals never archives](DV1-too-many-drivers-stop-the-archive.md)
+- [DV2. A lost summary is not made again until a handoff has ended](DV2-a-lost-summary-is-not-made-again.md)
+- [An announced boundary outlives its object](announced-boundary-outlives-its-object.md)
+- [Giving up every retired object takes the key of a later one that is a last copy](last-object-loses-its-key.md)
+- [`group indexed-rows` drops a pack that is the last copy of its trips](last-pack-dropped-by-indexed-rows.md)
