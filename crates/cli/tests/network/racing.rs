@@ -2,6 +2,7 @@
 
 use std::pin::{Pin, pin};
 
+use futures::future::{MaybeDone, maybe_done};
 use ledgerline_client::Client;
 use ledgerline_client::saving::{Courier, Driver};
 use ledgerline_committee::SigningKey;
@@ -30,18 +31,23 @@ async fn with_20_saved() -> (Cooperative, Seed, Vec<Trip>) {
     (network, secret, trips)
 }
 
-/// Runs some work until its own client sees a state.
-async fn until(client: &Client, work: Pin<&mut impl Future>, has_come: impl Fn(&State) -> bool) {
+/// Runs some work until its own client sees a state. If that comes amid a poll, the work may run on to its end.
+async fn until(client: &Client, work: Pin<&mut MaybeDone<impl Future>>, has_come: impl Fn(&State) -> bool) {
     tokio::select! {
         biased;
         () = in_time("the log has its step", client.replica().until(|now| has_come(&now.state).then_some(()))) => {}
-        _ = work => panic!("it has ended without that step"),
+        () = work => assert!(has_come(&client.replica().current().state), "it has ended without that step"),
     }
 }
 
-async fn until_its_upload(client: &Client, work: Pin<&mut impl Future>) {
+async fn until_its_upload(client: &Client, work: Pin<&mut MaybeDone<impl Future>>) {
     let before = in_time("it catches up", client.catch_up()).await.state.extent().batches;
     until(client, work, |state| state.extent().batches > before).await;
+}
+
+async fn go_on<F: Future>(mut work: Pin<&mut MaybeDone<F>>) -> F::Output {
+    in_time("it ends", work.as_mut()).await;
+    work.take_output().unwrap()
 }
 
 /// Sends a file from a new device, and gives how many of its trips were new.
@@ -69,11 +75,11 @@ async fn uploads(client: &Client) -> u64 {
 async fn a_file_that_is_sent_amid_a_withdrawal_is_saved_whole_after_it() {
     let (network, secret, trips) = with_20_saved().await;
     let (client, courier, mut driver) = device(&network, &secret).await;
-    let mut withdrawal = pin!(courier.withdraw(&mut driver));
+    let mut withdrawal = pin!(maybe_done(courier.withdraw(&mut driver)));
     until_its_upload(&client, withdrawal.as_mut()).await;
 
     assert_eq!(send(&network, &secret, &trips).await, 25, "it has left out trips that are being withdrawn");
-    let withdrawn = in_time("it ends", withdrawal).await.unwrap();
+    let withdrawn = go_on(withdrawal.as_mut()).await.unwrap();
     assert_eq!((withdrawn.had_any, uploads(&client).await), (true, 2));
     assert_eq!(network.totals()[0][0], 25);
 }
@@ -82,11 +88,11 @@ async fn a_file_that_is_sent_amid_a_withdrawal_is_saved_whole_after_it() {
 async fn so_is_one_that_follows_a_file_of_only_new_trips() {
     let (network, secret, trips) = with_20_saved().await;
     let (client, courier, mut driver) = device(&network, &secret).await;
-    let mut withdrawal = pin!(courier.withdraw(&mut driver));
+    let mut withdrawal = pin!(maybe_done(courier.withdraw(&mut driver)));
     until_its_upload(&client, withdrawal.as_mut()).await;
 
     assert_eq!((send(&network, &secret, &trips[23..]).await, send(&network, &secret, &trips).await), (2, 23));
-    assert!(in_time("it ends", withdrawal).await.unwrap().had_any);
+    assert!(go_on(withdrawal.as_mut()).await.unwrap().had_any);
     assert_eq!(network.totals()[0][0], 25);
 }
 
@@ -99,15 +105,15 @@ async fn corrected_files_outlast(network: Cooperative, drivers: u64, upheaval: f
         send(&network, &secret, &trips[..5]).await;
         let (client, courier, mut driver) = device(&network, &secret).await;
         let pseudonym = driver.pseudonym();
-        let mut withdrawal = Box::pin(async move { courier.withdraw(&mut driver).await });
+        let mut withdrawal = Box::pin(maybe_done(async move { courier.withdraw(&mut driver).await }));
         until(&client, withdrawal.as_mut(), |state| state.exclusions().withdrawn_by(&pseudonym).count() > 0).await;
         assert_eq!(send(&network, &secret, &trips).await, 8);
         held.push((client, withdrawal));
     }
     upheaval(&network);
-    for (client, withdrawal) in held {
+    for (client, mut withdrawal) in held {
         in_time("it hears of that", client.catch_up()).await;
-        assert!(in_time("it ends", withdrawal).await.unwrap().had_any);
+        assert!(go_on(withdrawal.as_mut()).await.unwrap().had_any);
     }
     assert_eq!(network.totals()[0][0], 8 * drivers);
 }
@@ -128,14 +134,14 @@ async fn a_sender_that_begins_again_after_a_decree_does_not_send_a_withdrawn_fil
     let (network, secret) = (apart(), Seed::fresh());
     let trips = Vec::from_iter(network.synthesize(5, 1).into_iter().map(|row| row.1));
     let (client, courier, mut driver) = device(&network, &secret).await;
-    let mut sending = pin!(courier.contribute(&mut driver, trips));
+    let mut sending = pin!(maybe_done(courier.contribute(&mut driver, trips)));
     until_its_upload(&client, sending.as_mut()).await;
 
     let (_, courier, mut driver) = device(&network, &secret).await;
     assert!(in_time("it has withdrawn", courier.withdraw(&mut driver)).await.unwrap().had_any);
     decree(&network);
     in_time("it hears of that", client.catch_up()).await;
-    assert_eq!((in_time("it ends", sending).await.unwrap().new_trips, uploads(&client).await), (5, 1));
+    assert_eq!((go_on(sending.as_mut()).await.unwrap().new_trips, uploads(&client).await), (5, 1));
     assert_eq!(network.totals(), serde_json::json!([]));
 }
 
@@ -143,12 +149,12 @@ async fn a_sender_that_begins_again_after_a_decree_does_not_send_a_withdrawn_fil
 async fn a_file_that_is_withdrawn_before_its_receipt_is_not_sent_again() {
     let (network, secret, trips) = with_20_saved().await;
     let (client, courier, mut driver) = device(&network, &secret).await;
-    let mut sending = pin!(courier.contribute(&mut driver, trips));
+    let mut sending = pin!(maybe_done(courier.contribute(&mut driver, trips)));
     until_its_upload(&client, sending.as_mut()).await;
 
     let (_, courier, mut driver) = device(&network, &secret).await;
     assert!(in_time("it has withdrawn", courier.withdraw(&mut driver)).await.unwrap().had_any);
     assert_eq!(uploads(&client).await, 2);
-    assert_eq!((in_time("it ends", sending).await.unwrap().new_trips, uploads(&client).await), (5, 2));
+    assert_eq!((go_on(sending.as_mut()).await.unwrap().new_trips, uploads(&client).await), (5, 2));
     assert_eq!(network.totals(), serde_json::json!([]));
 }
