@@ -7,12 +7,14 @@ import threading
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
-# What docs/how-to/volunteer.md gives a node.
-LIMIT_MB = 4096
+# What a node promises to stay under, which is 1 GB, in the kernel's megabytes.
+LIMIT_MB = 10**9 >> 20
+# What docs/how-to/volunteer.md gives it.
+CONTAINER_MB = 4096
 
 
 @contextmanager
-def watching(nodes, limit_mb=LIMIT_MB):
+def watching(nodes, limit_mb=CONTAINER_MB):
     """Yields the peak in MB for each folder under `nodes`. A node that passes the limit is killed, as in the guide's container."""
     peaks, stop = {}, threading.Event()
 

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use ledgerline_committee::message::{Envelope, Message};
 use ledgerline_committee::{
-    Class, Context, Event, Fallback, Halt, Honest, Host, Place, Plan, Program, SuspectList, Task, Ticket, Worker,
-    budget,
+    Class, Context, Event, Fallback, Halt, Honest, Host, Place, Plan, Program, Scheduler, SuspectList, Task, Ticket,
+    Worker, budget,
 };
 use ledgerline_lab::sim::{Cast, Sim, TIMEOUT};
 use ledgerline_sharing::{Digest, Fp, Seed};
@@ -22,6 +22,8 @@ struct Bulky {
     excuses: bool,
     rank: u64,
     fallback: Option<Fallback>,
+    /// If it is a part of this member's repair, it deals 2 MB.
+    leader: Option<Place>,
 }
 
 impl Program for Bulky {
@@ -53,6 +55,10 @@ impl Program for Bulky {
         self.fallback.as_ref().map(|_| 3)
     }
 
+    fn sole_coordinator(&self) -> Option<Place> {
+        self.leader
+    }
+
     async fn run(&self, cx: &mut Context) -> Result<(), Halt> {
         let _held = self.bulk.clone();
         if cx.is_idle() {
@@ -60,7 +66,7 @@ impl Program for Bulky {
         } else if cx.is_crew_only() {
             return cx.times(&[Fp::new(1)], &[Fp::new(1)]).await.map(drop);
         }
-        cx.random(1).await.map(drop)
+        cx.random(if self.leader.is_some() { (N / 3 + 1) << 18 } else { 1 }).await.map(drop)
     }
 }
 
@@ -70,6 +76,7 @@ struct Crowded {
     workers: Vec<(Arc<Task>, Worker<Bulky>)>,
     program: Bulky,
     suspect_list: SuspectList,
+    scheduler: Scheduler,
     now: Duration,
 }
 
@@ -112,6 +119,7 @@ impl Crowded {
             cast,
             program,
             suspect_list: host.suspect_list,
+            scheduler: host.scheduler,
             now: Duration::ZERO,
         }
     }
@@ -159,6 +167,24 @@ impl Crowded {
             self.workers.iter_mut().for_each(|(_, worker)| _ = worker.tick(self.now));
         }
     }
+}
+
+#[test]
+fn what_the_parts_of_a_repair_leave_behind_is_bounded_however_fast_they_end() {
+    const LEADER: Place = 1;
+    let mut node = Crowded::running_as(Bulky { leader: Some(LEADER), ..Bulky::default() }, 100, usize::MAX);
+    for task in 0..100 {
+        let ticket = node.call(task, LEADER).unwrap();
+        let roll = (0..N).map(|place| (place, ticket)).collect();
+        let plan = Plan { coordinator: LEADER, serial: 0, roll, inputs: Vec::new() };
+        let attempt = plan.attempt(&node.workers[task].0);
+        node.say(task, LEADER, Message::Plan(plan));
+        node.say(task, LEADER, Message::Abstention(attempt));
+        node.workers[task].1.tick(node.now);
+        while node.workers[task].1.next_event().is_some() {}
+    }
+    let (held, share) = (node.scheduler.held(budget::Use::Finished), budget::Use::Finished.share());
+    assert!((share.room..=share.ceiling).contains(&held), "{held} bytes are kept");
 }
 
 #[test]

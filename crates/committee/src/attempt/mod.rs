@@ -140,6 +140,7 @@ impl<O: Send> Attempt<O> {
     pub fn halt(&mut self, why: Halt) {
         if self.program.take().is_some() {
             self.effects.ending = Some(Err(why));
+            self.steps.iter_mut().for_each(Step::drop_vectors);
         }
     }
 
@@ -302,6 +303,9 @@ impl<O: Send> Attempt<O> {
         let Some(vector) = vector else { return };
         conduct.examining(note.header());
         self.steps[step].hear(speaker, vector);
+        if !self.is_running() {
+            self.steps[step].drop_vectors();
+        }
         self.pass_on(step, speaker);
         if purpose.opens() {
             self.weigh_share(step, speaker);

@@ -56,12 +56,19 @@ impl Step {
             _ => &[],
         };
         let vectors = dealt.iter().chain(self.vectors.values()).map(|vector| size_of_val(&vector[..]));
-        vectors.chain(self.notes.values().map(|note| note.body.len())).sum()
+        vectors.chain(self.notes.values().map(|note| note.body.len())).sum::<usize>() + self.witnessed.bytes()
     }
 
     pub fn hear(&mut self, speaker: Place, vector: Shares) {
         self.heard.insert(speaker);
         self.vectors.insert(speaker, vector);
+    }
+
+    /// Drops what no program will take. An opening's shares are still weighed against those that come late.
+    pub fn drop_vectors(&mut self) {
+        if !self.round.purpose.opens() {
+            self.vectors.clear();
+        }
     }
 
     pub fn missing(&self) -> Vec<Place> {

@@ -31,6 +31,12 @@ pub(super) struct Witnessed {
     complaints: usize,
 }
 
+impl Witnessed {
+    pub fn bytes(&self) -> usize {
+        self.parcels.iter().flatten().map(Bytes::len).sum()
+    }
+}
+
 #[derive(Clone, PartialEq)]
 enum Case {
     /// The member lacks a public note, which this witness has not yet been able to pass on.

@@ -47,7 +47,8 @@ pub struct Share {
     pub floor: usize,
     /// It has up to this while the budget lasts.
     pub room: usize,
-    /// Attempts that others have begun, or have long waited to begin, are joined up to this. What a disk has no room for stays up to this.
+    /// Attempts that others have begun, or have long waited to begin, are joined up to this. What a disk has no room for stays up to this,
+    /// and what the parts of repairs leave behind.
     pub ceiling: usize,
 }
 
@@ -84,7 +85,7 @@ impl Use {
             Self::NodeFrames => [32, 256, 256],
             Self::ClientFrames => [8, 128, 128],
             Self::EarlyWords => [16, 192, 192],
-            Self::Finished => [0, 96, 96],
+            Self::Finished => [0, 96, 160],
             Self::Uploads => [8, 64, 224],
             Self::Results => [0, 96, 352],
             Self::Parts => [7, 96, 96],

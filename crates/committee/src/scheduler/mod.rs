@@ -28,6 +28,8 @@ pub struct Scheduler(Arc<Mutex<Books>>);
 #[derive(Default)]
 struct Books {
     held: Demand,
+    /// What was held when that was most in all.
+    peak: Demand,
     /// The line, and the attempts that hold memory, by the order of their coming.
     entries: BTreeMap<u64, Entry>,
     arrivals: u64,
@@ -102,6 +104,11 @@ impl Scheduler {
         *self.books().held.of(purpose)
     }
 
+    /// What each use held when they held most together.
+    pub fn peak(&self) -> Vec<(Use, usize)> {
+        Use::ALL.into_iter().zip(self.books().peak.0).filter(|&(_, bytes)| bytes > 0).collect()
+    }
+
     /// How many more bytes a use has room for.
     pub fn spare(&self, purpose: Use) -> usize {
         self.books().held.spare(purpose, purpose.share().room)
@@ -144,7 +151,7 @@ impl std::fmt::Debug for Scheduler {
 impl Grant {
     /// [Charges](Scheduler::charge) more.
     pub fn grow(&mut self, more: usize) {
-        *self.scheduler.books().held.of(self.purpose) += more;
+        self.scheduler.books().hold(self.purpose, more);
         self.held += more;
     }
 
@@ -171,7 +178,7 @@ impl Grant {
         if entry.request.attempt.is_none() {
             books.entries.remove(&self.number);
         }
-        *books.held.of(self.purpose) += self.held;
+        books.hold(self.purpose, self.held);
         true
     }
 
@@ -198,6 +205,13 @@ impl Drop for Grant {
 }
 
 impl Books {
+    fn hold(&mut self, purpose: Use, bytes: usize) {
+        *self.held.of(purpose) += bytes;
+        if self.held.0.iter().sum::<usize>() > self.peak.0.iter().sum() {
+            self.peak = self.held;
+        }
+    }
+
     fn entry(&mut self, number: u64) -> &mut Entry {
         self.entries.get_mut(&number).expect("an entry lasts as long as its place or its attempt")
     }

@@ -33,7 +33,7 @@ use self::standing::Vigil;
 pub use self::suspect_list::SuspectList;
 use self::tickets::Tickets;
 use crate::attempt::Attempt;
-use crate::budget::Use;
+use crate::budget::{SMALL, Use};
 use crate::exchange::Setting;
 use crate::message::{Envelope, Message};
 use crate::{Conduct, Evidence, Grant, Halt, Keys, Place, Plan, Program, PublicKey, Scheduler, Task, Ticket, Verdict};
@@ -72,7 +72,7 @@ pub enum Event<O> {
     },
     /// A liar that this worker had not yet reported. The verdict has been checked, and belongs in the log.
     Verdict(Box<Verdict>),
-    /// Enough members answer, but too few trusted ones hold the same inputs: have those made again.
+    /// Enough members answer, but too few trusted ones hold the same inputs: have those made again, or rescue them.
     Lacking,
     /// The senders who answer include too few honest ones. The worker goes on trying, in case more return.
     Inconclusive,
@@ -427,8 +427,10 @@ impl<P: Program> Worker<P> {
             attempt.receive(from, early.step, *early.word);
         }
         let (effects, setting) = (std::mem::take(&mut attempt.effects), attempt.setting.clone());
-        if effects.ending.is_some() {
-            (run.grant, run.remains) = (None, Some(self.host.scheduler.charge(Use::Finished, attempt.kept_bytes())));
+        if !attempt.is_running() {
+            // That grows if a parcel is demanded.
+            (run.grant, run.remains) = (None, None);
+            run.remains = Some(self.host.scheduler.charge(Use::Finished, attempt.kept_bytes()));
         }
         if effects.progress {
             (run.since, run.waited) = (None, 0);
@@ -528,6 +530,12 @@ impl<P: Program> Worker<P> {
         let is_awaited = coordinator != self.me && !self.coordinates_badly(coordinator);
         let (task, suspect_list) = (&self.task, &self.host.suspect_list);
         let following = self.following.get_mut(&coordinator)?;
+        // Each leader of a repair can leave dozens of parts behind, and a dealer that has met a demand keeps 2t+1 copies of one.
+        let is_overfull = self.host.scheduler.held(Use::Finished) > Use::Finished.share().ceiling;
+        let is_large = |run: &mut Run<_>| !run.attempt.is_running() && run.attempt.kept_bytes() >= SMALL / 4;
+        if is_overfull && self.program.sole_coordinator().is_some_and(|sole| sole != self.me) {
+            following.run.take_if(is_large).inspect(|run| self.backlog.forget(&run.attempt.setting.id));
+        }
         let run = following.run.as_mut()?;
         if run.since.is_none() && following.joined <= DEFERRED && is_awaited && !run.is_orphaned() {
             self.coordinating.hold_back(start + run.timeout * (STALL + 1));
