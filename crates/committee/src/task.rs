@@ -134,6 +134,11 @@ pub trait Program: Send + Sync + 'static {
         false
     }
 
+    /// Whether that goes for a member that has dropped out of the last attempt, though it seems gone.
+    fn awaits_dropouts(&self) -> bool {
+        false
+    }
+
     /// The one member that may coordinate, if they do not take turns. The task's `work` must commit to it.
     fn sole_coordinator(&self) -> Option<Place> {
         None

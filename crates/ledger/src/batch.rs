@@ -154,7 +154,7 @@ pub struct Resharing {
     pub made_ms: u64,
     /// What each repair session has brought. No two have a batch in common.
     pub loads: Vec<Load>,
-    /// Holders that each signer has itself found to be silent, or to take no part.
+    /// Holders that each signer has had cause to do without, as when it has itself found them silent.
     pub passed_over: Seats,
     /// The signer whose room the replaced sharings take up, if not the common one. The re-sharing then counts only for the
     /// batches that this lacks when the log takes it. So nobody else can spend that room, and the signature is all the consent it needs.

@@ -23,7 +23,7 @@ pub struct RepairSession {
     pub content: Content,
     /// Whether it is a rescue, and not a transfer.
     pub rescue: bool,
-    /// Whether the leader has had no cause to doubt anybody. Then a rescue calls on t+1 senders, and goes through kings.
+    /// Whether no sender's shares of these batches have been found wrong. Then a rescue calls on t+1 senders, and goes through kings.
     pub is_hopeful: bool,
     /// Which of the leader's lanes it takes. It ends the repair session that had this lane before.
     pub lane: u8,

@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 
 use ledgerline_ledger::{Ranges, Resharing};
 use ledgerline_sharing::Digest;
+use tokio::time::Instant;
 
 #[derive(Default)]
 pub struct Dock(VecDeque<Staged>);
@@ -14,6 +15,8 @@ pub struct Dock(VecDeque<Staged>);
 struct Staged {
     name: Digest,
     batches: Ranges,
+    /// When the member joined its first part.
+    set_out: Instant,
     /// When the seat discards it in any case.
     until_ms: u64,
     /// When the member's last signature on it stops counting, if that is yet to come.
@@ -21,9 +24,16 @@ struct Staged {
 }
 
 impl Dock {
-    /// Whether a signature of this member's may still take a load to the log.
-    pub(crate) fn is_pledged(&self) -> bool {
-        self.0.iter().any(|staged| staged.signed_until_ms.is_some())
+    /// The batches that a signature of this member's may still take to the log.
+    pub(crate) fn pledged(&self) -> Ranges {
+        let mut pledged = Ranges::default();
+        self.0.iter().filter(|staged| staged.signed_until_ms.is_some()).for_each(|staged| pledged.add(&staged.batches));
+        pledged
+    }
+
+    /// When the last of some loads set out.
+    pub(crate) fn set_out(&self, names: &[Digest]) -> Option<Instant> {
+        self.0.iter().filter(|staged| names.contains(&staged.name)).map(|staged| staged.set_out).max()
     }
 
     pub(crate) fn has(&self, name: &Digest) -> bool {
@@ -37,7 +47,13 @@ impl Dock {
     }
 
     /// Takes a load in, if there is room. Returns the names of those that are to be discarded for it.
-    pub(crate) fn admit(&mut self, name: Digest, batches: Ranges, until_ms: u64) -> Option<Vec<Digest>> {
+    pub(crate) fn admit(
+        &mut self,
+        name: Digest,
+        batches: Ranges,
+        set_out: Instant,
+        until_ms: u64,
+    ) -> Option<Vec<Digest>> {
         self.has_room(&batches).then_some(())?;
         let mut ousted = Vec::from_iter(self.0.iter().filter(|it| it.batches.meets(&batches)).map(|it| it.name));
         self.0.retain(|staged| !ousted.contains(&staged.name));
@@ -45,7 +61,7 @@ impl Dock {
             let oldest = self.0.iter().position(|staged| staged.signed_until_ms.is_none())?;
             ousted.extend(self.0.remove(oldest).map(|it| it.name));
         }
-        self.0.push_back(Staged { name, batches, until_ms, signed_until_ms: None });
+        self.0.push_back(Staged { name, batches, set_out, until_ms, signed_until_ms: None });
         Some(ousted)
     }
 
@@ -66,10 +82,10 @@ impl Dock {
 
     /// Takes note of the log up to some time, and of which loads it has taken by then. Says whether that ends a pledge.
     pub(crate) fn follow(&mut self, now_ms: u64, is_taken: impl Fn(&Digest) -> bool) -> bool {
-        let was_pledged = self.is_pledged();
+        let pledged = self.pledged();
         self.0.retain(|staged| now_ms <= staged.until_ms && !is_taken(&staged.name));
         self.0.iter_mut().for_each(|staged| _ = staged.signed_until_ms.take_if(|until_ms| *until_ms < now_ms));
-        was_pledged && !self.is_pledged()
+        pledged != self.pledged()
     }
 }
 
@@ -80,7 +96,7 @@ mod tests {
     const UNTIL_MS: u64 = 100_000;
 
     fn admit(dock: &mut Dock, name: u8, batch: u64) -> Option<Vec<u8>> {
-        let ousted = dock.admit(Digest([name; 32]), (batch..batch + 1).into(), UNTIL_MS)?;
+        let ousted = dock.admit(Digest([name; 32]), (batch..batch + 1).into(), Instant::now(), UNTIL_MS)?;
         Some(ousted.iter().map(|name| name.0[0]).collect())
     }
 

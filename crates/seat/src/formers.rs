@@ -63,11 +63,16 @@ impl Formers {
         spent
     }
 
+    /// Whether a batch has any.
+    pub fn has_any(&self, batch: u64) -> bool {
+        self.kept.contains_key(&batch)
+    }
+
     /// Whether a sponsor could keep the sharings of some batches, each with its rows, in a partition of `all` rows.
     ///
     /// Re-sharings that are signed at once may all count on a batch's own room. Whoever is overdrawn by that cannot do it again.
     pub fn has_room(&self, sponsor: Option<u8>, batches: impl Iterator<Item = (u64, u64)>, all: u64) -> bool {
-        let rows: u64 = batches.filter(|(batch, _)| self.kept.contains_key(batch)).map(|(_, rows)| rows).sum();
+        let rows: u64 = batches.filter(|&(batch, _)| self.has_any(batch)).map(|(_, rows)| rows).sum();
         let room = sponsor.map_or(COMMON_ROOM, |_| all.max(COMMON_ROOM));
         self.charged.get(&sponsor).unwrap_or(&0) + rows <= room
     }

@@ -210,6 +210,11 @@ impl Index {
         Load::may_cover(batches).then(|| batches.iter().map(saved).collect())?
     }
 
+    /// Whether any of some batches has a former sharing, as it does once a holder has been passed over.
+    pub fn has_formers(&self, batches: &Ranges) -> bool {
+        batches.iter().any(|batch| self.formers.has_any(batch))
+    }
+
     /// Whether a [sponsor](Resharing::sponsor) has room for the current sharings of some batches, should they have to be kept.
     pub fn has_room(&self, sponsor: Option<u8>, batches: &Ranges) -> bool {
         let batches = self.derived.retired.stored_for(batches);

@@ -59,6 +59,10 @@ struct Record {
     round_trip: Duration,
     /// Since when it has failed every probe.
     missed: Option<Instant>,
+    /// When it last failed one.
+    last_missed: Option<Instant>,
+    /// When its link last broke.
+    last_lost: Option<Instant>,
     /// The first and the last of its latest answers that all said it had no current state, while this node had.
     adrift: Option<(Instant, Instant)>,
     /// It closes when the probe that is under way ends.
@@ -78,6 +82,17 @@ impl Detector {
 
     /// Learns that a link has broken, and finds out whether its peer is gone.
     pub fn lose(self: &Arc<Self>, id: PublicKey) {
+        lock(&self.peers).entry(id).and_modify(|record| record.last_lost = Some(Instant::now()));
+        self.check(id);
+    }
+
+    /// Finds out whether those of some seats are gone from whom nothing has just come.
+    pub fn watch(self: &Arc<Self>, committee: &Committee, seats: Seats) {
+        let ids = seats.iter().map(|seat| committee.members[seat].id);
+        ids.filter(|id| self.is_quiet(id)).for_each(|id| drop(self.probe(id)));
+    }
+
+    fn check(self: &Arc<Self>, id: PublicKey) {
         if self.has_answered(&id) {
             self.probe(id);
         }
@@ -101,7 +116,22 @@ impl Detector {
         (0..committee.n()).filter(|&seat| self.missed(&committee.members[seat].id).is_some()).collect()
     }
 
-    /// For how long a node has been so, unless its links have since turned out to be that slow.
+    /// The seats that have been missed at any time since one, or whose links have broken.
+    pub fn missed_since(&self, committee: &Committee, since: Instant) -> Seats {
+        self.seats_where(committee, |record| record.last_missed.max(record.last_lost) >= Some(since))
+    }
+
+    /// Only the latter. They may have restarted.
+    pub fn lost_since(&self, committee: &Committee, since: Instant) -> Seats {
+        self.seats_where(committee, |record| record.last_lost >= Some(since))
+    }
+
+    fn seats_where(&self, committee: &Committee, test: impl Fn(&Record) -> bool) -> Seats {
+        let peers = lock(&self.peers);
+        (0..committee.n()).filter(|&seat| peers.get(&committee.members[seat].id).is_some_and(&test)).collect()
+    }
+
+    /// For how long a node has been silent, unless its links have since turned out to be that slow.
     pub fn silence(&self, id: &PublicKey) -> Duration {
         let silence = self.missed(id).map(|since| since.elapsed());
         silence.filter(|&silence| self.is_overdue(id, silence + TICK * PATIENCE)).unwrap_or_default()
@@ -295,14 +325,17 @@ impl Detector {
     fn look_around(self: &Arc<Self>, id: PublicKey) {
         let fellows = self.fellows(&self.node.replica().current().state);
         if self.has_answered(&id) && fellows.contains(&id) {
-            fellows.into_iter().filter(|fellow| self.is_quiet(fellow)).for_each(|fellow| self.lose(fellow));
+            fellows.into_iter().filter(|fellow| self.is_quiet(fellow)).for_each(|fellow| self.check(fellow));
         }
     }
 
     fn give_up(&self, id: PublicKey, is_missed: bool) {
         self.suspect_list.miss(id);
         if is_missed {
-            lock(&self.peers).entry(id).or_default().missed.get_or_insert_with(Instant::now);
+            let mut peers = lock(&self.peers);
+            let record = peers.entry(id).or_default();
+            record.last_missed = Some(Instant::now());
+            record.missed = record.missed.or(record.last_missed);
         }
         self.changed.notify_waiters();
     }

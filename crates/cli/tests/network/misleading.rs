@@ -534,6 +534,47 @@ fn four_holders_that_were_passed_over_still_count_towards_a_rescue() {
     pass_over_and_lose(4);
 }
 
+/// The liar says that it lacks the one batch, and has it shared anew without node 1, again and again. That one is well all the time.
+fn assert_not_passed_over(network: &Cooperative, liar: &mut Misleader, runtime: &Runtime) {
+    let victim = seats_of(network, &[1]);
+    let mut ask = async || loop {
+        _ = liar.claim(0, (0..1).into()).await;
+        let repair_session = liar.repair_session(0, (0..1).into(), true).await.unwrap();
+        if let Some(load) = liar.carry(&repair_session, victim).await {
+            return liar.attest(&repair_session, vec![load], victim).await.unwrap();
+        }
+    };
+    for _ in 0..2 {
+        let attested = runtime.block_on(in_time("the repair session is over", ask()));
+        assert!(attested.signatures.len() < 3, "an honest holder has been passed over");
+    }
+}
+
+#[test]
+fn a_liar_cannot_have_a_holder_that_answers_passed_over() {
+    let (network, runtime) = (committee_of(4, "1h"), Runtime::new().unwrap());
+    upload(&network, "a", 10, &["boston"]);
+    let (mut liar, asked) = replace(&network, 3, &runtime);
+    drop(asked);
+    assert_not_passed_over(&network, &mut liar, &runtime);
+}
+
+/// The liar is passed over in node 0's first top-up. After its second loss node 0 leads nothing, so the batch stays short for a while.
+#[test]
+fn nor_while_the_batch_is_short_of_holders_if_it_has_lost_one_so_before() {
+    let (network, runtime) = (committee_of(4, "1h"), Runtime::new().unwrap());
+    upload(&network, "a", 10, &["boston"]);
+    let (mut liar, asked) = replace(&network, 3, &runtime);
+    drop(asked);
+    wipe_and_restart(&network, 0);
+    await_top_up(&network);
+    network.kill(&[0]);
+    network.wipe(0);
+    network.corrupt(0, "shirker");
+    eventually("the log knows of the loss", || !holders(&network, &network.status()["partitions"][0]).contains(&0));
+    assert_not_passed_over(&network, &mut liar, &runtime);
+}
+
 /// The liar says that it holds each sharing, and signs for no top-up, so none is spent. The first is kept for nothing, and the second
 /// in node 0's room. A third is too large for the room that needs no sponsor, and for what node 0 has left.
 #[test]

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use super::doubts::Doubts;
-use super::{Event, Worker, patience};
+use super::{Event, STALL, Worker, patience};
 use crate::message::Message;
 use crate::task::MOST_INPUTS;
 use crate::{Class, Halt, Input, Place, Plan, Program, PublicKey, Ticket};
@@ -25,6 +25,8 @@ pub(super) struct Coordinating {
     given_way: BTreeSet<Place>,
     /// The inputs that it last chose, if some who answered lacked them.
     partly_held: Option<Vec<Input>>,
+    /// All who offered those.
+    holders: Vec<Place>,
     doubts: Doubts,
 }
 
@@ -62,6 +64,7 @@ impl Coordinating {
             stand_ins,
             given_way,
             partly_held,
+            holders: Vec::new(),
             doubts,
         };
         coordinating.restart(may_coordinate);
@@ -257,6 +260,7 @@ impl<P: Program> Worker<P> {
         let State::Calling(RollCall { present, .. }) = &self.coordinating.state else { return None };
         let unheard: Vec<_> = (0..self.task.places()).filter(|place| !present.contains_key(place)).collect();
         let wait = self.grace(&unheard, self.awaits_crew(present), timeout).max(self.wait_for_crew(present, &unheard));
+        let wait = if self.awaits_dropout(&unheard) { wait.max(timeout * 2) } else { wait };
         let State::Calling(call) = &mut self.coordinating.state else { return None };
         let quorate = quorate.then(|| *call.quorate.get_or_insert(now));
         let recall = now >= call.again;
@@ -266,6 +270,9 @@ impl<P: Program> Worker<P> {
         let closes = quorate.map(|since| since + wait);
         let next = closes.filter(|&closes| now < closes).map_or(call.again, |closes| closes.min(call.again));
         let overdue = quorate.is_some_and(|since| now >= since + timeout / 2);
+        if recall && quorate.is_none() && now >= call.began + timeout * STALL {
+            self.count_senders(|_, sender| !unheard.contains(&sender));
+        }
         if closes.is_some_and(|closes| now >= closes) && self.send_plan(&unheard, overdue && recall) {
             // If it has passed its turn, nothing else may wake it.
             return self.coordinate(now);
@@ -277,6 +284,13 @@ impl<P: Program> Worker<P> {
         }
         let State::Calling(call) = &self.coordinating.state else { return None };
         Some(call.yielding.as_ref().filter(|wait| now < wait.end).map_or(next, |wait| wait.end.min(next)))
+    }
+
+    /// Whether a member of this coordinator's last attempt is among the `unheard`, and worth waiting for.
+    fn awaits_dropout(&self, unheard: &[Place]) -> bool {
+        let last = self.following.get(&self.me).and_then(|own| own.run.as_ref()).map(|run| &run.attempt.setting.plan);
+        let has_one = |plan: &Plan| plan.members(&self.task).iter().any(|member| unheard.contains(member));
+        self.program.awaits_dropouts() && last.is_some_and(has_one)
     }
 
     pub(super) fn count_present(&mut self, from: Place, serial: u32, ticket: Ticket, holdings: Vec<Input>) {
@@ -323,6 +337,7 @@ impl<P: Program> Worker<P> {
             self.events.extend(overdue.then_some(Event::Lacking));
             return false;
         };
+        self.coordinating.holders.clone_from(&holders);
         if task.senders.is_some() {
             // Every sender in a plan is waited for, so the suspected come in only to make up the number.
             holders.sort_by_cached_key(|&place| !self.is_wanted(place));
@@ -365,8 +380,18 @@ impl<P: Program> Worker<P> {
     pub(super) fn doubt_inputs(&mut self) {
         if let Some(inputs) = self.coordinating.partly_held.take() {
             self.coordinating.doubts.raise(&inputs);
-            self.events.push_back(Event::Lacking);
+            // Nobody can make a repair's inputs again.
+            self.events.extend(self.program.sole_coordinator().is_none().then_some(Event::Lacking));
         }
+    }
+
+    /// Tells the leader of a transfer if under 2t+1 senders are of use. A rescue can do without the others.
+    fn count_senders(&mut self, is_of_use: impl Fn(&Self, Place) -> bool) {
+        let (needed, senders) = (self.task.source().quorum(), self.task.committee.n()..self.task.places());
+        let is_transfer = self.task.senders.is_some() && self.program.fewest_holders(self.task.source()) == needed;
+        let are_few = senders.filter(|&sender| is_of_use(self, sender)).count() < needed;
+        self.events
+            .extend((is_transfer && self.program.sole_coordinator().is_some() && are_few).then_some(Event::Lacking));
     }
 
     pub(super) fn own_attempt_failed(&mut self, why: Halt) {
@@ -378,6 +403,7 @@ impl<P: Program> Worker<P> {
                 .for_each(|sender| self.host.suspect_list.forgive(&self.node(sender)));
             self.events.push_back(Event::Inconclusive);
         }
+        self.count_senders(|worker, sender| worker.coordinating.holders.contains(&sender) && worker.is_wanted(sender));
         // Once every liar has spoilt an attempt, the crew has one only for want of others, and hurrying will not help.
         let excused = if why == Halt::Spoilt { self.allowance() } else { 0 };
         let pause = self.host.timeout * self.coordinating.serial.saturating_sub(excused).min(64);

@@ -40,6 +40,8 @@ pub struct Line {
     pub kbit_s: u64,
     /// It reaches only those on the same side of a partition.
     pub side: u8,
+    /// It has no route to those at the other end of a broken link, if it is at one.
+    pub end: Option<bool>,
     /// The longest chain of messages that has led to it.
     pub hops: u32,
     up_free: Duration,
@@ -142,7 +144,8 @@ fn delay(kernel: &Kernel, from: usize, to: usize) -> Duration {
 
 fn reaches(kernel: &Kernel, from: usize, to: usize) -> bool {
     let (from, to) = (&kernel.machines[from], &kernel.machines[to]);
-    from.has_power && to.has_power && from.line.side == to.line.side
+    let is_broken = from.line.end.zip(to.line.end).is_some_and(|(one, other)| one != other);
+    from.has_power && to.has_power && from.line.side == to.line.side && !is_broken
 }
 
 /// One direction of a connection.

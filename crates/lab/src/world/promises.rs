@@ -2,6 +2,8 @@
 
 use std::collections::HashSet;
 
+use ledgerline_client::lock;
+use ledgerline_committee::budget::{self, Use};
 use ledgerline_ledger::{Derived, Position, State};
 use ledgerline_query::{Answer, Trip, Value};
 
@@ -31,10 +33,21 @@ pub enum Violation {
     NotNamed(usize),
     #[error("seats were given unfairly: {0}")]
     Unfair(&'static str),
+    #[error("node {0} held more memory than its budget: {1:?}")]
+    Memory(usize, Vec<(Use, usize)>),
     #[error("no progress on a healed network: {0}")]
     Stuck(String),
     #[error("{0}")]
     Crashed(String),
+}
+
+/// The most bytes that an honest node has had on its books, if that is within the budget. The rest of a gigabyte is for what they leave out.
+pub fn check_memory(nodes: &Nodes) -> Result<usize, Violation> {
+    let peaks = Vec::from_iter(lock(&nodes.sightings).schedulers.iter().map(|(node, books)| (*node, books.peak())));
+    let total = |peak: &[(Use, usize)]| peak.iter().map(|held| held.1).sum::<usize>();
+    let (node, peak) = peaks.into_iter().max_by_key(|(_, peak)| total(peak)).unwrap_or_default();
+    tracing::info!(node, ?peak, "the most memory that a node has counted");
+    Some(total(&peak)).filter(|&most| most <= budget::TOTAL).ok_or(Violation::Memory(node, peak))
 }
 
 /// Checks a record in which everything has ended: nothing was refused, each version has all that was acknowledged before its

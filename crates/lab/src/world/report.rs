@@ -22,6 +22,8 @@ pub struct Report {
     pub handoffs: u64,
     /// The fewest who signed any re-sharing or Release that an honest node posted.
     pub fewest_signers: Option<usize>,
+    /// The most bytes of memory that an honest node counted at once.
+    pub memory: usize,
     /// How many calls on files were made to fail.
     pub failed_calls: usize,
     /// Its parts, in order.

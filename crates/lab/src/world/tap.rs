@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex};
 use bytes::Bytes;
 use ledgerline_client::lock;
 use ledgerline_committee::message::{self, Envelope};
-use ledgerline_committee::{Conduct, Keys, Place, PublicKey, Signature, Task};
+use ledgerline_committee::{Conduct, Keys, Place, PublicKey, Scheduler, Signature, Task};
 use ledgerline_council::Blocks;
 use ledgerline_ledger::{Entry, Handover, History, Stride};
 use ledgerline_messages::repair_sessions::Approve;
@@ -33,6 +33,8 @@ pub struct Sightings {
     pub caught: BTreeMap<usize, BTreeSet<PublicKey>>,
     /// Of the re-sharings and Releases that honest nodes have posted.
     pub fewest_signers: Option<usize>,
+    /// Of every honest process, with its machine.
+    pub schedulers: Vec<(usize, Scheduler)>,
     pub calls: Models,
     /// Why nodes have stopped by themselves.
     pub failures: Vec<String>,
@@ -162,6 +164,7 @@ impl Tap for Watcher {
     }
 
     fn started(&self, node: &Arc<Node>) {
+        lock(&self.sightings).schedulers.extend(self.is_honest.then(|| (self.machine, node.scheduler.clone())));
         self.inner.started(node);
     }
 

@@ -261,7 +261,7 @@ impl Deriver {
         self.sealings.last.borrow().get(&coordinator).filter(|last| Arc::ptr_eq(last, sealed))?;
         let (dock, id) = (docks.entry(coordinator).or_default(), sealed.batch.id());
         dock.follow(now_ms, |name| self.seat.index().borrow().has_load(name));
-        let mut ousted = dock.admit(id.name, [id.sequence].into_iter().collect(), until_ms)?;
+        let mut ousted = dock.admit(id.name, [id.sequence].into_iter().collect(), Instant::now(), until_ms)?;
         ousted.retain(|name| *name != id.name);
         Some(ousted)
     }

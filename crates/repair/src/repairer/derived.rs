@@ -72,7 +72,7 @@ impl Repairer {
         Some(if is_free { wanted } else { wanted.iter().filter(cannot_wait).collect() }).filter(|it| !it.is_empty())
     }
 
-    /// Leads one repair pipeline, unless a fellow's comes first. After a failure it is a rescue.
+    /// Leads one repair pipeline, unless a fellow's comes first.
     async fn lead_in_turn(&self, failed: &mut Ranges, failures: u32) -> Result<(), Setback> {
         let wanted = || self.wants_derived(&self.seat.node.replica().current()).unwrap_or_default();
         let shortage = await_room(&self.seat, wanted).await;
@@ -95,14 +95,14 @@ impl Repairer {
         let wanted = first_set(partition, &wanted.without(failed));
         let route = match partition.bequeathed_table(current.state.roster()) {
             Some(table) if wanted.contains(table.number()) => self.salvage(&current, &wanted).await,
-            _ => self.route_by_the_log(&current, &wanted, failed, failures > 0).await,
+            _ => self.route_by_the_log(&current, &wanted, failed).await,
         };
         let Some(route) = route else {
             failed.add(&wanted);
             return Err(Setback::Senders);
         };
         let _helm = self.helm.try_lock().map_err(|_| Setback::Overtaken)?;
-        self.serving.await_dock(self.seat.place).await;
+        self.serving.await_dock(self.seat.place, &route.batches()).await;
         let outcome = RepairPipeline::new(self, &route, None, ATTEMPTS * (1 + failures.min(7))).run().await;
         outcome.inspect_err(|_| failed.add(&route.repair_sessions[0].batches))
     }

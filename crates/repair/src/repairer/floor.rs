@@ -53,6 +53,8 @@ struct Account {
     debt: Duration,
     /// The elements that its repair sessions have brought. They lengthen its credit, and pay nothing until the log has them.
     brought: usize,
+    /// When they last brought a part, other than of an urgent top-up.
+    led: Option<Instant>,
 }
 
 /// The floor, which is free again once this is dropped.
@@ -101,6 +103,17 @@ impl Floor {
     pub(crate) fn credit(&mut self, leader: Place, elements: usize) {
         (self.parts, self.arrival) = (self.parts + 1, Some(Instant::now()));
         self.accounts[leader].brought += elements;
+    }
+
+    /// Notes that it was a fellow's, and of a repair that goes beside no other.
+    pub(crate) fn note_rival(&mut self, leader: Place) {
+        self.accounts[leader].led = Some(Instant::now());
+    }
+
+    /// A fellow that has brought such a part since some time, outranks this member, and is heeded.
+    pub(crate) fn senior_rival(&self, since: Instant) -> Option<Place> {
+        let rivals = Seats::from_iter((0..self.accounts.len()).filter(|&seat| self.accounts[seat].led >= Some(since)));
+        rivals.without(self.juniors).without(self.defaulters()).iter().next()
     }
 
     /// Notes that this member lacks nothing.
@@ -172,7 +185,7 @@ impl Repairer {
         loop {
             let (began, stretch) = (Instant::now(), self.canvass_for(&wanted).timing.stretch());
             let occasion = occasion(&self.seat, self.seat.can_remake(&wanted));
-            let turn = TURN * self.turn_among(self.lacking(&wanted)?.0, &occasion);
+            let turn = TURN * (self.turn_among(self.contenders(&wanted)?.0, &occasion) + self.deference(&wanted));
             let pause = if awaited.is_empty() { turn } else { (TURN + turn).mul_f64(stretch) };
             self.unless(|it| wants(it).is_none(), sleep(pause)).await?;
             let still_wanted = wants(&*node.caught_up().await)?;
@@ -188,7 +201,7 @@ impl Repairer {
         }
     }
 
-    /// Takes the floor without asking, for a repair pipeline that a fellow's could not stand in for.
+    /// Takes the floor without asking, from leaders who have brought nothing for long.
     pub(super) fn seize_floor(&self, batches: &Ranges) -> Lead<'_> {
         let is_derived = self.seat.can_remake(batches);
         Lead::new(self, &mut self.floor_of(is_derived), is_derived)
@@ -204,15 +217,16 @@ impl Repairer {
     /// Takes the floor, or says who is in the way. A fellow that does not answer is, if it was last seen to want it.
     async fn claim(&self, batches: &Ranges) -> Option<Result<Lead<'_>, Seats>> {
         let (seat, members) = (&self.seat, &self.seat.committee.members);
-        let (lacking, previous) = self.lacking(batches)?;
+        let (contenders, previous) = self.contenders(batches)?;
+        let returned = self.returned(batches).await;
         let (partition, tenure) = (seat.tenure.partition, seat.tenure.number);
         let claim = Claim { partition, tenure, is_derived: self.seat.can_remake(batches), previous };
         let timing = &self.canvass_for(batches).timing;
         let stands = |claimed| timing.is_running(claimed, COURTESY);
         let (asked, _asking) = (Instant::now(), self.floor(batches).asking.clone());
         let claimants = self.floor(batches).claimants(stands);
-        let fellows =
-            Seats::from_iter(lacking.iter().chain(claimants.iter())).without(self.floor(batches).defaulters());
+        let fellows = Seats::from_iter([contenders, returned, claimants].into_iter().flat_map(Seats::iter))
+            .without(self.floor(batches).defaulters());
         let ask = async |fellow: Place| {
             if let Some(consents) = seat.node.ask(&members[fellow].id, claim).await {
                 self.floor(batches).note_answer(fellow, asked, consents);
@@ -234,12 +248,32 @@ impl Repairer {
         (0..own.committee.n()).filter(|&seat| own.lacked(seat).is_some_and(|it| !self.is_urgent(tenure, &it))).collect()
     }
 
-    /// The members who lack any of some batches and are not absent, and the last re-sharing of any like those.
-    fn lacking(&self, batches: &Ranges) -> Option<(Seats, Position)> {
+    /// The members who might lead for some batches and are not absent, and the last re-sharing of any like those. They are those who lack
+    /// any. But if this member lacks none, it is standing in, and so might all the others.
+    fn contenders(&self, batches: &Ranges) -> Option<(Seats, Position)> {
         let current = self.seat.node.replica().current();
         let (_, own) = custody_of(&self.seat, &current)?;
-        let serving = current.state.roster().serving(&own.committee);
-        Some((serving.without(own.holders_of_all(batches)), own.reshared_like(batches)))
+        let (serving, holders) = (current.state.roster().serving(&own.committee), own.holders_of_all(batches));
+        Some((
+            if holders.contains(self.seat.place) { serving } else { serving.without(holders) },
+            own.reshared_like(batches),
+        ))
+    }
+
+    /// For how many more turns a member waits whose batches are safe, while fellows lack some that are short of holders.
+    fn deference(&self, batches: &Ranges) -> u32 {
+        let short = self.short_batches(&self.seat.node.replica().current());
+        let can_wait = !self.seat.can_remake(batches) && !self.is_urgent(self.seat.tenure.number, batches);
+        if can_wait && !short.is_empty() && !short.meets(batches) { self.seat.committee.t() as u32 } else { 0 }
+    }
+
+    /// The members who lack any of some batches, and answer though the log has them as absent. Members often come back together.
+    async fn returned(&self, batches: &Ranges) -> Seats {
+        let (current, committee) = (self.seat.node.replica().current(), &self.seat.committee);
+        let holders = custody_of(&self.seat, &current).map(|(_, own)| own.holders_of_all(batches)).unwrap_or_default();
+        let absent =
+            Seats::from_iter(0..committee.n()).without(current.state.roster().serving(committee)).without(holders);
+        if absent.is_empty() { absent } else { absent.among(self.tasks.detector.of(committee).await) }
     }
 
     /// The fellows who have not been missed for long. A busy one misses a probe now and then, and while links lag it is most

@@ -1,60 +1,36 @@
 //! Leading repair sessions: for the batches that this member lacks, and now and then for its fellows'.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_committee::Place;
 use ledgerline_ledger::{Custody, Position, Ranges, Seats, Snapshot};
 use ledgerline_messages::repair_sessions::RepairSession;
-use ledgerline_seat::Index;
 use ledgerline_sharing::Digest;
-use ledgerline_store::BatchId;
 use tokio::time::{Instant, sleep};
 
-use super::floor::COURTESY;
+use super::floor::{COURTESY, Lead};
+use super::passing_over::Plea;
 use super::rate_limit::{FORGIVENESS, REST, RateLimit};
 use super::repair_pipeline::{RepairPipeline, Setback};
-use super::route::Route;
+use super::route::{Route, short_of_holders};
 use super::{ATTEMPTS, Repairer};
 use crate::{TURN, custody_of, lock};
 
 /// A member that did not sign a batch may be about to have it. It waits this long, which also gathers small batches.
 const SETTLING: Duration = Duration::from_millis(2500);
-/// For how long after a failed transfer it leads rescues, which cost twice as much. Each further failure doubles this.
-const MISTRUST: Duration = Duration::from_secs(8);
 const LONGEST_PAUSE: Duration = Duration::from_secs(8);
+/// A leader whose plea is refused leaves the floor to those who stand in, for as long as its own signatures count.
+const PLEADING: Duration = Duration::from_secs(60);
 
 /// What a member has learnt from repair sessions.
 #[derive(Default)]
 pub struct Leading {
-    /// Whether the senders of any have disagreed.
-    pub(crate) doubts_senders: bool,
     /// Whether its next repair sessions are to be a [salvage](super::salvage).
     pub(crate) salvages: bool,
     /// The dealers that have kept a parcel from a receiver, each as the senders' tenure and its place.
     withholders: BTreeSet<(u64, Place)>,
-    /// The last that each leader has made.
-    pub(crate) pleas: BTreeMap<Place, Plea>,
-}
-
-/// What a member would not sign, because a holder that seems alive was passed over.
-pub struct Plea {
-    passed_over: Seats,
-    /// The sharings that were to be replaced.
-    sharings: Vec<BatchId>,
-}
-
-impl Plea {
-    pub(crate) fn new(passed_over: Seats, batches: &Ranges, index: &Index) -> Self {
-        let sharings = batches.iter().filter_map(|batch| Some(index.get(batch)?.id())).collect();
-        Self { passed_over, sharings }
-    }
-
-    /// Its batches that nobody has shared anew since.
-    fn unmet(&self, index: &Index) -> Ranges {
-        self.sharings.iter().filter(|id| index.has(id)).map(|id| id.sequence).collect()
-    }
 }
 
 impl Leading {
@@ -71,43 +47,54 @@ impl Leading {
     }
 }
 
+/// Why a member leads.
+#[derive(Clone, Copy, Debug)]
+enum Cause {
+    /// It lacks the batches.
+    Own,
+    /// It [stands in](Repairer::stand_in) for a leader that could not do without passing over a holder.
+    Plea { needy: Seats, sponsor: Option<u8> },
+    /// Those who lack them have [got nowhere](Repairer::relieve).
+    Relief { sponsor: Option<u8> },
+}
+
 impl Repairer {
     /// Leads repair sessions whenever the log says that this member lacks batches.
     pub(super) async fn catch_up(&self) {
-        let (mut failures, mut failed, mut settled) = (0, Ranges::default(), 0);
-        let (mut failed_transfers, mut rescues_until, me) = (0, Instant::now(), self.seat.place);
+        let (mut failures, mut failed, mut settled, me) = (0, Ranges::default(), 0, self.seat.place);
         loop {
             if self.wants(&self.seat.node.replica().current(), u64::MAX).is_none() {
                 self.floor_of(false).forgive();
             }
-            self.serving.await_dock(self.seat.place).await;
             let current = self.seat.node.replica().until(|it| self.wants(it, u64::MAX).map(|_| it.clone())).await;
-            if self.wants(&current, settled).is_none() {
-                settled = custody_of(&self.seat, &current).map_or(0, |(partition, _)| partition.extent.batches);
+            let saved = |current: &Snapshot| {
+                custody_of(&self.seat, current).map_or(0, |(partition, _)| partition.extent.batches)
+            };
+            let wants = |current: &Snapshot| {
+                Some(self.wants(current, settled)?.without(&self.serving.pledged(me))).filter(|it| !it.is_empty())
+            };
+            if wants(&current).is_none() {
+                settled = saved(&*self.seat.node.caught_up().await);
                 sleep(SETTLING).await;
                 continue;
             }
-            let Some(floor) = self.await_floor(|it| self.wants(it, settled)).await else { continue };
+            let Some(floor) = self.await_floor(wants).await else { continue };
             let current = self.seat.node.caught_up().await;
-            let Some(wanted) = self.wants(&current, settled) else { continue };
-            let route = self.route(&current, &wanted, &failed, Instant::now() < rescues_until).await;
+            let Some(wanted) = wants(&current) else { continue };
             let mut is_served = false;
-            if let Some(route) = route {
-                let first = &route.repair_sessions[0];
-                if first.batches.meets(&failed) {
+            if let Some(route) = self.route(&current, &wanted, &failed).await {
+                let first = &route.repair_sessions[0].batches;
+                if first.meets(&failed) {
                     failed = Ranges::default();
                 }
-                let outcome = self.lead(&route, Seats::default().with(me), Some(me as u8), failures).await;
+                let outcome = self.lead(floor, &route, Cause::Own, failures).await;
                 is_served = outcome.is_ok();
                 match outcome {
-                    Ok(()) if !first.rescue => (failures, failed_transfers) = (0, 0),
                     Ok(()) | Err(Setback::Overtaken) => failures = 0,
-                    // Slowness is more often a crowd than liars, and a rescue would add to it. So it gets a second try.
-                    Err(why @ (Setback::Senders | Setback::Slow))
-                        if !first.rescue && (failures > 0 || matches!(why, Setback::Senders)) =>
-                    {
-                        rescues_until = Instant::now() + MISTRUST * (1 << failed_transfers.min(4));
-                        failed_transfers += 1;
+                    Err(Setback::Refused) => {
+                        let is_met = |it: &Snapshot| self.wants(it, u64::MAX).is_none_or(|wanted| !wanted.meets(first));
+                        self.unless(is_met, self.rest(PLEADING)).await;
+                        failures += 1;
                     }
                     // A new committee has no former sharings.
                     Err(Setback::Crowded) => {
@@ -116,64 +103,78 @@ impl Repairer {
                     }
                     Err(_) => {
                         failures += 1;
-                        failed.add(&first.batches);
+                        failed.add(first);
                     }
                 }
             } else {
+                drop(floor);
                 failures += 1;
             }
-            drop(floor);
             // A pass that ends as overtaken is charged too, as one does whose leader alone cannot write.
             let needs_rest = !is_served && self.own_limit(RateLimit::needs_rest);
             if failures > 0 || needs_rest {
-                settled = custody_of(&self.seat, &current).map_or(0, |(partition, _)| partition.extent.batches);
-                sleep(if needs_rest { REST } else { LONGEST_PAUSE.min(TURN * failures) }).await;
+                settled = saved(&current);
+                tokio::join!(sleep(LONGEST_PAUSE.min(TURN * failures)), self.rest(REST * needs_rest.into()));
             }
         }
     }
 
-    /// Leads a repair session that another could not finish without passing over a holder. The other may have left the holder
-    /// out on purpose, or the holder may take no part on purpose, and only a repair session of its own tells a member which.
-    ///
-    /// A plea costs a liar little, so leaders are heard by turns, and only with what this member's rate limit can spare.
+    /// Waits for some time, but not while any batch is short of holders. Fellows hold no long pause against a leader for those.
+    async fn rest(&self, time: Duration) {
+        self.unless(|current| !self.short_batches(current).is_empty(), sleep(time)).await;
+    }
+
+    /// The saved batches that are [short](Self::short_of).
+    pub(super) fn short_batches(&self, current: &Snapshot) -> Ranges {
+        let saved = custody_of(&self.seat, current).map_or(0, |(partition, _)| partition.extent.batches);
+        self.short_of(&(0..saved).into(), current)
+    }
+
+    /// Those of some batches that under 2t+1 members of this one's committee hold, of those who seem to be there.
+    pub(super) fn short_of(&self, batches: &Ranges, current: &Snapshot) -> Ranges {
+        let Some((_, own)) = custody_of(&self.seat, current) else { return Ranges::default() };
+        let serving = current.state.roster().serving(&own.committee);
+        short_of_holders(own, serving.without(self.tasks.detector.silent(&own.committee)), batches)
+    }
+
+    /// Answers [pleas](super::passing_over), with what this member's rate limit can spare.
     pub(super) async fn stand_in(&self) {
-        let (index, mut last) = (self.seat.index(), 0);
         loop {
             while !self.own_limit(RateLimit::can_spare) {
                 sleep(TURN).await;
             }
-            let next = {
-                let pleas = &mut lock(&self.leading).pleas;
-                let leader = pleas.range(last + 1..).chain(&*pleas).next().map(|(&leader, _)| leader);
-                leader.and_then(|leader| pleas.remove_entry(&leader))
-            };
+            let next = lock(&self.pleas).hear_next();
             let Some((leader, plea)) = next else {
                 self.pleaded.notified().await;
                 continue;
             };
-            last = leader;
-            let occasion = Digest::of("turn to stand in", &(leader as u64, plea.passed_over));
-            sleep(TURN * self.tasks.turn(&self.seat.committee, &occasion)).await;
-            self.serving.await_dock(self.seat.place).await;
-            let current = self.seat.node.caught_up().await;
-            self.seat.reach(&current).await;
-            let Some((_, own)) = custody_of(&self.seat, &current) else { return };
-            let unmet = plea.unmet(&index.borrow());
-            let sponsor = Some(leader as u8).filter(|_| !own.can_remake(&unmet));
-            let unmet = own.sponsored(sponsor, &unmet);
             // The plea may have come of a salvage, and then it takes one to answer it.
-            for _ in 0..2 {
-                if !unmet.is_empty()
-                    && !plea.passed_over.without(self.canvass.idlers()).is_empty()
-                    && let Some(route) = self.route(&current, &unmet, &Ranges::default(), true).await
-                    && let Err(Setback::Senders) =
-                        self.lead(&route, route.receivers.without(plea.passed_over), sponsor, 0).await
-                {
-                    continue;
-                }
-                break;
+            if let Some(Err(Setback::Senders)) = self.answer(leader, &plea).await {
+                self.answer(leader, &plea).await;
+            }
+            if self.wants(&self.seat.node.replica().current(), u64::MAX).is_none() {
+                self.floor_of(false).forgive();
             }
         }
+    }
+
+    /// Leads for a plea's batches in this member's turn, unless a fellow has got them there by then, or it has itself failed with those holders.
+    async fn answer(&self, leader: Place, plea: &Plea) -> Option<Result<(), Setback>> {
+        let index = self.seat.index();
+        let unmet = plea.unmet(&index.borrow());
+        let sponsor = Some(leader as u8).filter(|_| !self.seat.can_remake(&unmet));
+        let wants = |current: &Snapshot| {
+            let (own, index) = (self.receiving(current)?, index.borrow());
+            let unmet = own.sponsored(sponsor, &plea.unmet(&index));
+            let has_tried = lock(&self.pleas).against(plea.passed_over, &unmet, &index).contains(self.seat.place);
+            Some(unmet).filter(|unmet| !unmet.is_empty() && !has_tried)
+        };
+        let floor = self.await_floor(wants).await?;
+        let current = self.seat.node.caught_up().await;
+        self.seat.reach(&current).await;
+        let route = self.route(&current, &wants(&current)?, &Ranges::default()).await?;
+        let needy = route.receivers.without(plea.passed_over);
+        Some(self.lead(floor, &route, Cause::Plea { needy, sponsor }, 0).await)
     }
 
     /// Leads repair sessions for fellows who get nowhere with their own, while too few hold everything for a job to run. They may
@@ -193,12 +194,13 @@ impl Repairer {
             let current = node.caught_up().await;
             if self.scarcity(&current).is_some()
                 && self.floor_of(false).arrival <= Some(since)
-                && let Some(route) = self.route(&current, &lacked, &Ranges::default(), false).await
+                && let Some(route) = self.route(&current, &lacked, &Ranges::default()).await
             {
                 let needy = Vec::from_iter(route.receivers.without(holders).iter().map(|seat| seat as u8));
                 let by_turns = needy.get(current.state.position().0 as usize % needy.len().max(1)).copied();
-                _ = self.lead(&route, route.receivers, by_turns.filter(|_| !self.has_room(None, &lacked)), 0).await;
-                sleep(FORGIVENESS).await;
+                let sponsor = by_turns.filter(|_| !self.has_room(None, &lacked));
+                _ = self.lead(self.seize_floor(&lacked), &route, Cause::Relief { sponsor }, 0).await;
+                self.rest(FORGIVENESS).await;
             }
         }
     }
@@ -249,18 +251,24 @@ impl Repairer {
         }
     }
 
-    /// Leads a repair pipeline for as long as any of the `needy` lacks any of its batches.
-    async fn lead(&self, route: &Route, needy: Seats, sponsor: Option<u8>, failures: u32) -> Result<(), Setback> {
+    /// Leads a repair pipeline for as long as any of those whom it is for lacks any of its batches.
+    async fn lead(&self, _floor: Lead<'_>, route: &Route, cause: Cause, failures: u32) -> Result<(), Setback> {
         let RepairSession { partition, from, to, rescue, .. } = route.repair_sessions[0];
+        let (needy, sponsor) = match cause {
+            Cause::Own => (Seats::default().with(self.seat.place), Some(self.seat.place as u8)),
+            Cause::Plea { needy, sponsor } => (needy, sponsor),
+            Cause::Relief { sponsor } => (route.receivers, sponsor),
+        };
+        let (loads, is_salvage) = (route.repair_sessions.len(), !route.repair_sessions[0].sharings.is_empty());
         let batches = route.batches();
         let is_needless = |current: &Snapshot| {
             self.receiving(current).is_none_or(|own| needy.without(own.holders_of_all(&batches)).is_empty())
         };
         self.helm_is_wanted.notify_waiters();
         let _helm = self.unless(is_needless, self.helm.lock()).await.ok_or(Setback::Overtaken)?;
-        let _floor = self.seize_floor(&batches);
         let run = async {
-            self.serving.await_dock(self.seat.place).await;
+            self.serving.await_dock(self.seat.place, &batches).await;
+            tracing::info!(%partition, from, to, ?cause, loads, rescue, is_salvage, failures, "leading a repair");
             RepairPipeline::new(self, route, sponsor, ATTEMPTS * (1 + failures.min(7))).run().await.inspect_err(
                 |setback| {
                     tracing::warn!(%partition, from, to, rescue, %setback, "a repair session came to nothing");
@@ -269,9 +277,8 @@ impl Repairer {
         };
         let outcome = self.unless(is_needless, run).await.unwrap_or(Err(Setback::Overtaken));
         // Senders may only have been slow, so a rescue and a salvage take turns while they fail for want of them.
-        let is_salvage = !route.repair_sessions[0].sharings.is_empty();
         lock(&self.leading).salvages = match outcome {
-            Err(Setback::Senders | Setback::Slow) => rescue && !is_salvage,
+            Err(Setback::Senders | Setback::SlowRescue) => !is_salvage,
             Err(Setback::Receivers) => is_salvage,
             _ => false,
         };

@@ -11,6 +11,7 @@ mod floor;
 mod jigsaw;
 mod lead;
 mod parts;
+mod passing_over;
 mod payload;
 mod rate_limit;
 mod receive_slot;
@@ -35,13 +36,14 @@ use tokio::time::Instant;
 
 use self::floor::Floor;
 use self::lead::Leading;
+use self::passing_over::Pleas;
 use self::payload::PART;
 use self::serve::Serving;
 use self::succession::ReadBack;
 use crate::canvass::Canvass;
 use crate::custody_of;
 
-/// How long one part may take at first. Each failure adds as much again.
+/// How long a small part may take at first. Each failure adds as much again.
 const ATTEMPTS: Duration = Duration::from_secs(30);
 /// Looks after one seat.
 pub(crate) struct Repairer {
@@ -62,6 +64,7 @@ pub(crate) struct Repairer {
     helm_is_wanted: tokio::sync::Notify,
     /// For saved batches, and for derived ones.
     floors: [Mutex<Floor>; 2],
+    pleas: Mutex<Pleas>,
     /// Wakes the member when a fellow wants a repair session led.
     pleaded: tokio::sync::Notify,
     read_back: watch::Sender<ReadBack>,
@@ -89,6 +92,7 @@ impl Repairer {
             helm,
             helm_is_wanted,
             floors,
+            pleas: Mutex::default(),
             pleaded,
             read_back,
             unread,

@@ -178,7 +178,7 @@ pub enum Method {
 }
 
 impl Method {
-    fn elements(&self) -> usize {
+    pub(crate) fn elements(&self) -> usize {
         match self {
             Self::Transfer(len) => *len,
             Self::Rescue(tables) => tables.iter().map(|&(width, rows)| SealedTable::flat_len(width, rows)).sum(),
@@ -193,10 +193,14 @@ pub(super) struct Carry {
     pub(crate) leader: Place,
     /// Its number among the repair pipeline's parts.
     pub(crate) rotation: usize,
-    /// Whether the leader has had no cause to doubt anybody.
+    /// Whether no sender's shares of the load have been found wrong.
     pub(crate) is_hopeful: bool,
     /// Whether it is of an [urgent](super::Repairer::is_urgent) top-up.
     pub(crate) is_urgent: bool,
+    /// Whether its batches have holders enough, so that it is better to wait for one that pauses than to carry them twice.
+    pub(crate) has_time: bool,
+    /// The seats of the senders' committee.
+    pub(crate) senders: usize,
     /// A sender's shares, with the hash of their sharings' names.
     pub(crate) held: Option<(Digest, Stowed<Shares>)>,
     /// Where a receiver puts its own. A leader can have it keep many results.
@@ -227,10 +231,10 @@ impl Program for Carry {
         self.is_hopeful && matches!(self.method, Method::Rescue(_))
     }
 
-    /// Kings hold a few times the part, and a sender has it packed and whole. In a rescue by dealing, a member has every sender's copy.
+    /// Kings hold a few times the part, and a sender has it packed and whole. In a rescue by dealing, a member has every sender's copy and the result.
     fn memory(&self) -> usize {
         let copies = match self.method {
-            Method::Rescue(_) if !self.is_hopeful => 16,
+            Method::Rescue(_) if !self.is_hopeful => self.senders + 2,
             _ if self.held.is_some() => 2,
             _ => 4,
         };
@@ -242,6 +246,10 @@ impl Program for Carry {
     /// Kings take in half as much again as the rest of a crew, and followers next to nothing. Crews that fell by chance would crowd some links.
     fn rotation(&self) -> Option<usize> {
         Some(self.rotation)
+    }
+
+    fn awaits_dropouts(&self) -> bool {
+        self.has_time
     }
 
     fn sole_coordinator(&self) -> Option<Place> {

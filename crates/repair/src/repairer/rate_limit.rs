@@ -42,10 +42,17 @@ struct Schedule {
 
 /// One leader's, at a member that sends or at one that receives.
 pub struct RateLimit {
-    /// The last repair session that was begun in each lane, and which of its parts.
-    lanes: [Option<(RepairSession, Ranges)>; RepairSession::LANES],
+    lanes: [Option<Lane>; RepairSession::LANES],
     begun: Passes,
     served: Passes,
+}
+
+/// The last repair session that was begun in a lane.
+struct Lane {
+    repair_session: RepairSession,
+    /// Those that were begun.
+    parts: Ranges,
+    is_served: bool,
 }
 
 struct Passes {
@@ -64,25 +71,41 @@ impl Default for RateLimit {
 }
 
 impl RateLimit {
-    /// Counts a part, unless it has to wait. A repair session's other parts belong to the first that is begun.
+    /// Counts a part, unless it has to wait. A repair session's other parts belong to the first that is begun. So does a try at the
+    /// same load by a dearer method, which one sender with wrong shares can make necessary for every load.
     pub(crate) fn admit(&mut self, repair_session: &RepairSession, part: u32, now_ms: u64) -> bool {
         let (lane, part) = (&mut self.lanes[usize::from(repair_session.lane)], u64::from(part));
+        let price = |it: &RepairSession| (it.rescue, it.rescue && !it.is_hopeful);
+        let begun =
+            |is_served| Lane { repair_session: repair_session.clone(), parts: (part..part + 1).into(), is_served };
         match lane {
-            Some((last, parts)) if last == repair_session && !parts.contains(part) => parts.insert(part..part + 1),
+            Some(last) if last.repair_session == *repair_session && !last.parts.contains(part) => {
+                last.parts.insert(part..part + 1);
+            }
+            Some(last)
+                if last.repair_session.batches == repair_session.batches
+                    && price(&last.repair_session) < price(repair_session) =>
+            {
+                *last = begun(last.is_served);
+            }
             _ if [&self.begun, &self.served].iter().any(|it| it.must_wait(&repair_session.batches, now_ms)) => {
                 return false;
             }
             _ => {
                 self.begun.charge(&repair_session.batches, now_ms);
-                *lane = Some((repair_session.clone(), (part..part + 1).into()));
+                *lane = Some(begun(false));
             }
         }
         true
     }
 
     /// Notes that the first part of a repair session has arrived.
-    pub(crate) fn serve(&mut self, batches: &Ranges, now_ms: u64) {
-        self.served.charge(batches, now_ms);
+    pub(crate) fn serve(&mut self, repair_session: &RepairSession, now_ms: u64) {
+        let lane = self.lanes[usize::from(repair_session.lane)].as_mut();
+        let own = lane.filter(|lane| lane.repair_session.batches == repair_session.batches);
+        if !own.is_some_and(|lane| std::mem::replace(&mut lane.is_served, true)) {
+            self.served.charge(&repair_session.batches, now_ms);
+        }
     }
 
     /// Notes that the log bears the leader out: too few hold what it asks for.
@@ -181,10 +204,7 @@ mod tests {
 
     fn is_served(limit: &mut RateLimit, batch: u64, second: u64) -> bool {
         let repair_session = repair_session(batch, second);
-        limit
-            .admit(&repair_session, 0, second * 1000)
-            .then(|| limit.serve(&repair_session.batches, second * 1000))
-            .is_some()
+        limit.admit(&repair_session, 0, second * 1000).then(|| limit.serve(&repair_session, second * 1000)).is_some()
     }
 
     #[test]
@@ -193,6 +213,18 @@ mod tests {
         assert!((0..1000).all(|batch| is_served(&mut limit, batch, 0)));
         let served = (0..DAY).filter(|&second| is_served(&mut limit, 0, second)).count();
         assert!((24..48).contains(&served), "{served} times in a day");
+    }
+
+    #[test]
+    fn each_load_of_a_partition_may_be_tried_by_each_method_once() {
+        let mut limit = RateLimit::default();
+        let mut carry = |batch, (rescue, is_hopeful)| {
+            let repair_session = RepairSession { rescue, is_hopeful, ..repair_session(batch, 0) };
+            limit.admit(&repair_session, 0, 0).then(|| limit.serve(&repair_session, 0)).is_some()
+        };
+        let methods = [(false, true), (true, true), (true, false)];
+        assert!((0..1000).all(|batch| methods.into_iter().all(|method| carry(batch, method))));
+        assert!(!(0..10).all(|_| methods.into_iter().all(|method| carry(0, method))));
     }
 
     #[test]

@@ -36,7 +36,9 @@ pub struct Receiving {
 /// What has come of a repair session so far.
 pub struct Arrival {
     pub(crate) repair_session: RepairSession,
-    /// When a part was last joined.
+    /// When a part was first joined,
+    pub(crate) set_out: Instant,
+    /// and last.
     pub(crate) joined: Instant,
     pub(crate) batches: Vec<Saved>,
     /// They come beside the parts. A member that joined only once it had them would on narrow links be left out.

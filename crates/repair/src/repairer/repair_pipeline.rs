@@ -1,42 +1,51 @@
 //! Running repair sessions side by side, and bringing their loads to the log while the next ones are on their way.
 
-use std::mem::take;
+use std::sync::Mutex;
 use std::time::Duration;
 
 use futures::stream::{self, FuturesUnordered};
 use futures::{StreamExt, TryStreamExt};
-use ledgerline_ledger::{Attested, Entry, Load, Rejection, Resharing, Seats};
+use ledgerline_ledger::{Attested, Entry, Load, Ranges, Rejection, Resharing, Seats};
 use ledgerline_messages::repair_sessions::{Adopt, Content, Countersign, Join, RepairSession};
 use ledgerline_sharing::Digest;
 use ledgerline_tasks::{Aftermath, Report};
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::Repairer;
-use super::payload::{fewest_senders, load};
-use super::route::Route;
+use super::payload::{PART, fewest_senders, load};
+use super::receive_slot::ReceiveSlot;
+use super::route::{Route, short_of_holders};
 use super::window::Window;
 use crate::canvass::{Audience, Canvass};
-use crate::{READYING, custody_of, lock};
+use crate::{READYING, TURN, custody_of, lock};
 
 /// How long a load waits for others to share its entry in the log. It is about the most work that a leader's death can waste.
 const BATCHING: Duration = Duration::from_secs(10);
 /// So many loads wait no longer. A member has room for those of two entries: one that is on its way to the log, and the next.
 const ENOUGH: usize = Resharing::MAX_LOADS / 2 - RepairSession::LANES;
-/// A repair pipeline goes on while no more than one load in so many misses a member. Those are left to the next.
+/// A repair pipeline goes on while no more than one load in so many misses a member. The next one does not wait for that member.
 const ONE_SHORT_IN: usize = 8;
 
 /// Why a repair pipeline came to nothing.
 #[derive(Debug, thiserror::Error)]
 pub enum Setback {
-    #[error("too few senders hold the batches, or agree")]
+    #[error("too few senders hold the batches, and take part")]
     Senders,
+    #[error("some sender's shares are wrong")]
+    Disagreement,
     #[error("a part took too long")]
     Slow,
+    #[error("a part of a rescue took too long")]
+    SlowRescue,
     #[error("too few members receive the batches, or sign for them")]
     Receivers,
     #[error("a dealer kept a parcel from a receiver")]
     Withheld,
+    #[error("a holder that missed a part is there again")]
+    Returned,
+    #[error("fellows will not pass over a holder that answers")]
+    Refused,
     #[error("the sponsor has no room left for the sharings that would be replaced")]
     Crowded,
     #[error("another repair pipeline came first")]
@@ -48,21 +57,36 @@ pub enum Setback {
 /// A load, and who has staged it.
 type Delivered = (Load, Seats);
 
+/// The receivers who have missed no part of a load so far.
+struct Left(Mutex<Seats>);
+
+impl Left {
+    fn get(&self) -> Seats {
+        *lock(&self.0)
+    }
+
+    fn keep(&self, seats: Seats) {
+        let mut left = lock(&self.0);
+        *left = left.among(seats);
+    }
+}
+
 /// A leader's repair sessions along one route.
 pub struct RepairPipeline<'a> {
     repairer: &'a Repairer,
     canvass: &'a Canvass,
     route: &'a Route,
     sponsor: Option<u8>,
-    /// How long one part may take.
+    /// How long a small part may take.
     patience: Duration,
     window: Window,
+    began: Instant,
 }
 
 impl<'a> RepairPipeline<'a> {
     pub(crate) fn new(repairer: &'a Repairer, route: &'a Route, sponsor: Option<u8>, patience: Duration) -> Self {
         let canvass = repairer.canvass_for(&route.batches());
-        Self { repairer, canvass, route, sponsor, patience, window: Window::default() }
+        Self { repairer, canvass, route, sponsor, patience, window: Window::default(), began: Instant::now() }
     }
 
     /// Starts repair session after repair session, until they go wrong or another repair pipeline overtakes it. It is a success if the log takes any.
@@ -71,12 +95,11 @@ impl<'a> RepairPipeline<'a> {
         let mut waiting = &self.route.repair_sessions[..];
         let mut free = Vec::from_iter((0..RepairSession::LANES as u8).rev());
         let (mut carrying, mut logging) = (FuturesUnordered::new(), FuturesUnordered::new());
-        // A member that missed one load of an entry could sign for none. So those that missed any are kept apart.
-        let (mut whole, mut short) = (Vec::<Delivered>::new(), Vec::<Delivered>::new());
+        let (mut delivered, mut incomplete) = (Vec::<Delivered>::new(), 0);
         let mut due = Instant::now();
         let (mut logged, mut setback) = (None, Setback::Receivers);
         loop {
-            let gathers = whole.len() < ENOUGH && (!waiting.is_empty() || !carrying.is_empty());
+            let gathers = delivered.len() < ENOUGH && (!waiting.is_empty() || !carrying.is_empty());
             let is_well = tokio::select! {
                 biased;
                 Some(outcome) = logging.next() => {
@@ -86,21 +109,27 @@ impl<'a> RepairPipeline<'a> {
                 }
                 Some((lane, outcome)) = carrying.next() => {
                     free.push(lane);
-                    if whole.is_empty() {
+                    if delivered.is_empty() {
                         due = Instant::now() + BATCHING;
                     }
                     let has_arrived = Result::is_ok(&outcome);
                     match outcome {
-                        Ok((load, receivers)) if expected.without(receivers).is_empty() => whole.push((load, receivers)),
-                        Ok(delivered) => short.push(delivered),
+                        Ok((load, receivers)) => {
+                            incomplete += usize::from(!expected.without(receivers).is_empty());
+                            delivered.push((load, receivers));
+                        }
                         Err(why) => setback = why,
                     }
-                    let are_few_short = short.len() <= (self.route.repair_sessions.len() - waiting.len()).div_ceil(ONE_SHORT_IN);
-                    has_arrived && are_few_short && !waiting.is_empty()
+                    let are_few = incomplete <= (self.route.repair_sessions.len() - waiting.len()).div_ceil(ONE_SHORT_IN);
+                    has_arrived && are_few && !waiting.is_empty()
                 }
-                () = sleep_until(if gathers { due } else { Instant::now() }), if !whole.is_empty() && logging.is_empty() => {
-                    let is_first = !whole.iter().any(|delivered| self.is_overtaken(delivered));
-                    logging.push(self.log(take(&mut whole)));
+                () = sleep_until(if gathers { due } else { Instant::now() }), if !delivered.is_empty() && logging.is_empty() => {
+                    // A member that missed one load of an entry could sign for none, and fellows do without more holders of short batches.
+                    let kind = |(load, receivers): &Delivered| (*receivers, self.is_short(load));
+                    let first = kind(&delivered[0]);
+                    let alike = Vec::from_iter(delivered.extract_if(.., |it| kind(it) == first));
+                    let is_first = !alike.iter().any(|delivered| self.is_overtaken(delivered));
+                    logging.push(self.log(alike));
                     is_first
                 }
                 _ = self.window.enter(), if gathers && !waiting.is_empty() && !free.is_empty() => {
@@ -110,18 +139,28 @@ impl<'a> RepairPipeline<'a> {
                 }
                 else => break,
             };
-            if !is_well {
+            if !is_well || (!waiting.is_empty() && self.is_outranked()) {
                 waiting = &[];
             }
         }
-        match (logged, short.first()) {
-            (Some(outcome), _) => outcome,
-            (None, Some(&(_, signers))) => {
-                short.retain(|(_, receivers)| signers.without(*receivers).is_empty());
-                self.log(short).await
-            }
-            (None, None) => Err(setback),
-        }
+        logged.unwrap_or(Err(setback))
+    }
+
+    /// Whether a fellow leads too, as one may that took the floor while this member was out of reach, and this one is to give way.
+    fn is_outranked(&self) -> bool {
+        let (repairer, first) = (self.repairer, &self.route.repair_sessions[0]);
+        let rival = repairer.floor(&first.batches).senior_rival(self.began);
+        let rival = rival.filter(|_| !repairer.is_urgent(first.to, &self.route.batches()));
+        rival
+            .inspect(|rival| tracing::info!(%first.partition, first.to, rival, "giving way to another leader"))
+            .is_some()
+    }
+
+    /// Whether all of a load's batches are short of holders.
+    fn is_short(&self, load: &Load) -> bool {
+        let (seat, current) = (&self.repairer.seat, self.repairer.seat.node.replica().current());
+        custody_of(seat, &current)
+            .is_some_and(|(_, own)| short_of_holders(own, self.route.receivers, &load.batches) == load.batches)
     }
 
     /// Whether a fellow has brought a load first, as one may that took the floor while this member was out of reach.
@@ -159,26 +198,63 @@ impl<'a> RepairPipeline<'a> {
         }
     }
 
-    /// Carries a repair session again for each dealer that it finds out. A fellow who took over would have to find them out anew.
+    /// Carries a load, and again for each thing that it finds out. Only this load goes by a dearer method, and never for a timeout.
     async fn deliver(&self, repair_session: &RepairSession, lane: u8) -> Result<Delivered, Setback> {
         let seat = &self.repairer.seat;
         let previous = custody_of(seat, &seat.node.replica().current())
             .ok_or(Setback::Overtaken)?
             .1
             .reshared_like(&repair_session.batches);
-        let mut repair_session = RepairSession { lane, previous, ..repair_session.clone() };
+        let (mut next, mut awaits_holders) = (RepairSession { lane, previous, ..repair_session.clone() }, true);
         loop {
-            match self.carry(repair_session.clone()).await {
-                Err(Setback::Withheld) => repair_session.nonce = repair_session.nonce.wrapping_add(1),
-                outcome => return outcome,
+            let left = Left(Mutex::new((0..seat.committee.n()).collect()));
+            let outcome = tokio::select! {
+                biased;
+                outcome = self.carry(next.clone(), &left) => outcome,
+                () = self.until_returned(&repair_session.batches, &left), if awaits_holders => Err(Setback::Returned),
+            };
+            let Err(cause) = &outcome else { return outcome };
+            // They would go on coordinating.
+            self.repairer.serving.receive_slot(seat.place, &next).into_iter().for_each(ReceiveSlot::end_workers);
+            match cause {
+                // A fellow who took over would have to find the dealer out anew.
+                Setback::Withheld => {}
+                Setback::Returned => awaits_holders = false,
+                Setback::Senders | Setback::Disagreement if !next.rescue => next.rescue = true,
+                Setback::Disagreement if next.is_hopeful => next.is_hopeful = false,
+                Setback::Disagreement => return Err(Setback::Senders),
+                Setback::Slow if next.rescue => return Err(Setback::SlowRescue),
+                _ => return outcome,
             }
+            next.nonce = next.nonce.wrapping_add(1);
+            let RepairSession { partition, to, rescue, is_hopeful, .. } = next;
+            tracing::info!(%partition, to, lane, %cause, rescue, is_dealt = !is_hopeful, "carrying a load again");
+        }
+    }
+
+    /// Waits until so many holders are there again, having missed a part or restarted, that those `left` in a load would be no more than hold it now.
+    /// The rest of it would be carried in vain, for they would then lead for the same batches.
+    async fn until_returned(&self, batches: &Ranges, left: &Left) {
+        let (seat, detector, began) = (&self.repairer.seat, &self.repairer.tasks.detector, Instant::now());
+        let is_in_vain = |present: Seats| {
+            let (current, left) =
+                (seat.node.replica().current(), left.get().without(detector.lost_since(&seat.committee, began)));
+            let holders = custody_of(seat, &current).map(|(_, own)| own.holders_of_all(batches)).unwrap_or_default();
+            let holders = holders.among(present).without(self.canvass.idlers());
+            !holders.without(left).is_empty() && holders.count() >= left.count()
+        };
+        loop {
+            let unmissed = Seats::from_iter(0..seat.committee.n()).without(detector.silent(&seat.committee));
+            if is_in_vain(unmissed) && is_in_vain(detector.of(&seat.committee).await) {
+                return;
+            }
+            sleep(TURN / 4).await;
         }
     }
 
     /// Carries one repair session's batches from each of their sources. Returns its load, and who has staged that.
-    async fn carry(&self, repair_session: RepairSession) -> Result<Delivered, Setback> {
-        let (Route { senders, receivers, onward, .. }, mut names) = (self.route, Vec::new());
-        let (mut receivers, mut from) = (*receivers, Vec::new());
+    async fn carry(&self, repair_session: RepairSession, left: &Left) -> Result<Delivered, Setback> {
+        let (Route { senders, onward, .. }, mut names, mut from) = (self.route, Vec::new(), Vec::new());
         let later = onward.iter().map(|leg| (leg.continues(&repair_session), leg.senders));
         for (repair_session, senders) in Vec::from_iter([(repair_session.clone(), *senders)].into_iter().chain(later)) {
             let contents = match repair_session.content {
@@ -189,51 +265,53 @@ impl<'a> RepairPipeline<'a> {
             from.push(repair_session.from);
             for content in contents {
                 let senders = if content.is_sent() { senders } else { Seats::default() };
-                receivers = self
-                    .carry_parts(RepairSession { content, ..repair_session.clone() }, senders, receivers, &mut names)
+                self.carry_parts(RepairSession { content, ..repair_session.clone() }, senders, left, &mut names)
                     .await?;
             }
         }
-        Ok((load(&repair_session, from, &names), receivers))
+        Ok((load(&repair_session, from, &names), left.get()))
     }
 
-    /// Carries a few parts at a time, and adds their names. Returns who has got them all.
+    /// Carries a few parts at a time, and adds their names.
     async fn carry_parts(
         &self,
         repair_session: RepairSession,
         senders: Seats,
-        receivers: Seats,
+        left: &Left,
         names: &mut Vec<Digest>,
-    ) -> Result<Seats, Setback> {
+    ) -> Result<(), Setback> {
         let (repairer, repair_session) = (self.repairer, &repair_session);
-        let parts = repairer.payload(repair_session).ok_or(Rejection::Malformed)?.1.parts();
-        let carry = |part| self.carry_part(repair_session, part, senders, receivers);
-        let mut carried = stream::iter(0..parts as u32).map(carry).buffered(RepairSession::PARTS);
-        let mut have_all = Seats::from_iter(0..repairer.seat.committee.n());
-        while let Some((name, adopters)) = carried.try_next().await? {
+        let payload = repairer.payload(repair_session).ok_or(Rejection::Malformed)?.1;
+        // An attempt at a whole part takes most of the patience to stall. The load's other parts would be lost with it.
+        let patience = |part| self.patience.mul_f64(1.0 + 2.0 * payload.method(part).elements() as f64 / PART as f64);
+        let carry = |part| self.carry_part(repair_session, part, senders, left, patience(part as usize));
+        let mut carried = stream::iter(0..payload.parts() as u32).map(carry).buffered(RepairSession::PARTS);
+        while let Some(name) = carried.try_next().await? {
             names.push(name);
-            have_all = have_all.among(adopters);
-            if have_all.count() < repairer.seat.committee.quorum() {
+            if left.get().count() < repairer.seat.committee.quorum() {
                 return Err(Setback::Receivers);
             }
         }
-        Ok(have_all)
+        Ok(())
     }
 
-    /// Returns the name of a part's result, and who has adopted that.
+    /// Returns the name of a part's result.
     async fn carry_part(
         &self,
         repair_session: &RepairSession,
         part: u32,
         senders: Seats,
-        receivers: Seats,
-    ) -> Result<(Digest, Seats), Setback> {
+        left: &Left,
+        patience: Duration,
+    ) -> Result<Digest, Setback> {
         let (repairer, slot) = (self.repairer, self.window.enter().await);
-        let (senders, receivers) = self.convene(repair_session, part, senders, receivers).await?;
+        let awaited = left.get();
+        let (senders, receivers) = self.convene(repair_session, part, senders, awaited).await?;
+        left.keep(receivers);
         tracing::debug!(repair_session.to, repair_session.lane, part, ?receivers, "coordinating a part");
         let (began, found_out) = (Instant::now(), lock(&repairer.leading).withholders());
         let coordinated =
-            self.canvass.timing.timeout(self.patience, self.coordinate(repair_session, part, senders, receivers)).await;
+            self.canvass.timing.timeout(patience, self.coordinate(repair_session, part, senders, receivers)).await;
         let (name, roll, mut aftermath) = coordinated.ok_or(Setback::Slow)??;
         let (took, adopt) = (began.elapsed(), Adopt { repair_session: repair_session.clone(), part, name });
         slot.leave(took);
@@ -252,7 +330,8 @@ impl<'a> RepairPipeline<'a> {
             return Err(Setback::Withheld);
         }
         tracing::debug!(repair_session.to, repair_session.lane, part, ?took, ?adopters, "a part has arrived");
-        Ok((name, adopters))
+        left.keep(adopters);
+        Ok(name)
     }
 
     /// Has senders and receivers take their places. Returns those that did.
@@ -274,12 +353,22 @@ impl<'a> RepairPipeline<'a> {
             !repairer.tasks.suspect_list().is_reliable(&source.committee, &source.committee.members[seat].id)
         };
         let needed = fewest_senders(&source.committee, repair_session.rescue);
+        let senders = if repair_session.rescue { senders } else { senders.without(source.resigned) };
+        // Or a transfer that cannot do without a staller would wait for it at every load, before it became a rescue.
+        let stalls = |&seat: &usize| {
+            let (list, id) = (repairer.tasks.suspect_list(), &source.committee.members[seat].id);
+            list.is_laggard(&source.committee, id) && !list.is_slow(&source.committee, id)
+        };
+        if !repair_session.rescue && senders.iter().filter(|seat| !stalls(seat)).count() < needed {
+            return Err(Setback::Senders);
+        }
         let spare = senders.iter().filter(is_spare).collect();
         let senders = Audience { committee: &source.committee, seats: senders, spare, needed };
         let join = |sending| Join { repair_session: repair_session.clone(), part, sending };
         // One that missed a probe may only be on a slow line. Unless it is called, it leads for the same batches.
         let mut fellows = self.canvass.fellows((0..repairer.seat.committee.n()).collect());
-        fellows.spare = fellows.seats.without(receivers.among(self.route.receivers).without(fellows.spare));
+        let gone = repairer.tasks.detector.silent(fellows.committee).without(self.route.receivers);
+        fellows.spare = fellows.seats.without(receivers.without(gone).without(fellows.spare));
         let (senders, receivers) = tokio::join!(
             self.canvass.poll(senders, join(true), READYING),
             self.canvass.poll(fellows, join(false), READYING)
@@ -336,9 +425,10 @@ impl<'a> RepairPipeline<'a> {
             report = receiving.running.next() => report,
             true = async { deserted.await.is_ok() } => return Err(Setback::Slow),
         };
-        let Report::Done { name, output, .. } = report else {
-            lock(&self.repairer.leading).doubts_senders = true;
-            return Err(Setback::Senders);
+        let (name, output) = match report {
+            Report::Done { name, output, .. } => (name, output),
+            Report::Inconclusive => return Err(Setback::Disagreement),
+            _ => return Err(Setback::Senders),
         };
         receiving.result = Some((name, output));
         let roll = receiving.running.roll().into_iter().filter(|&place| place < self.repairer.seat.committee.n());
@@ -362,23 +452,34 @@ impl<'a> RepairPipeline<'a> {
             if !repairer.has_room(self.sponsor, &batches) {
                 return Err(Setback::Crowded);
             }
+            statement.passed_over =
+                self.left_out(&batches, signers).iter().chain(statement.passed_over.iter()).collect();
             let attested = self.canvass.attest(signers, statement, |resharing| Countersign { resharing }).await;
-            signers = signers_of(&attested);
-            if signers.count() < repairer.seat.committee.quorum() {
+            let (committee, detector) = (&repairer.seat.committee, &repairer.tasks.detector);
+            let (asked, passed_over) =
+                (std::mem::replace(&mut signers, signers_of(&attested)), attested.statement.passed_over);
+            let is_quorate = signers.count() >= committee.quorum();
+            // Those who refuse together have a reason.
+            let took_part = if is_quorate { signers } else { asked };
+            let missed = detector.missed_since(committee, self.began);
+            self.canvass.note_idlers(self.route.receivers.without(took_part).without(missed));
+            let could_sign = asked.without(detector.silent(committee)).count() >= committee.quorum();
+            if !is_quorate && could_sign && !passed_over.is_empty() {
+                return Err(Setback::Refused);
+            } else if !is_quorate || self.sponsor.is_some_and(|seat| !signers.contains(seat.into())) {
                 return Err(Setback::Receivers);
-            }
-            let (current, passed_over) = (repairer.seat.node.replica().current(), attested.statement.passed_over);
-            let (_, own) = custody_of(&repairer.seat, &current).ok_or(Setback::Overtaken)?;
-            let left_out = own.holders_of_any(&own.sponsored(self.sponsor, &batches)).without(signers);
-            self.canvass.note_idlers(self.route.receivers.without(signers));
-            if self.sponsor.is_some_and(|seat| !signers.contains(seat.into())) {
-                return Err(Setback::Receivers);
-            } else if left_out.without(passed_over).is_empty() {
+            } else if self.left_out(&batches, signers).without(passed_over).is_empty() {
                 return Ok(attested);
             }
-            let passed_over = left_out.iter().chain(passed_over.iter()).collect();
-            statement = Resharing { passed_over, ..attested.statement };
+            statement = attested.statement;
         }
+    }
+
+    /// Those who may hold any of some batches, and are not among the signers.
+    fn left_out(&self, batches: &Ranges, signers: Seats) -> Seats {
+        let current = self.repairer.seat.node.replica().current();
+        let own = custody_of(&self.repairer.seat, &current).map(|(_, own)| own);
+        own.map(|own| own.holders_of_any(&own.sponsored(self.sponsor, batches))).unwrap_or_default().without(signers)
     }
 }
 

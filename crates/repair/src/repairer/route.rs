@@ -17,7 +17,7 @@ const MOST_LOADS: usize = 1024;
 
 /// The repair sessions of one repair pipeline, and who seems able to take part.
 pub struct Route {
-    /// At least one. They have one source and one method.
+    /// At least one. They have one source.
     pub(crate) repair_sessions: Vec<RepairSession>,
     pub(crate) senders: Seats,
     pub(crate) receivers: Seats,
@@ -51,18 +51,12 @@ impl Leg {
 }
 
 impl Repairer {
-    /// The next repair sessions for some of `wanted` that enough members are there to send. They are rescues if they must be, and a
+    /// The next repair sessions for some of `wanted` that enough members are there to send. Each is a rescue if it must be. They are a
     /// salvage if the log knows of too few holders, or those have just failed.
-    pub(super) async fn route(
-        &self,
-        current: &Snapshot,
-        wanted: &Ranges,
-        failed: &Ranges,
-        rescue: bool,
-    ) -> Option<Route> {
+    pub(super) async fn route(&self, current: &Snapshot, wanted: &Ranges, failed: &Ranges) -> Option<Route> {
         self.seat.reach(current).await;
         let wanted = &custody_of(&self.seat, current)?.0.retired.stored_for(wanted);
-        match self.route_by_the_log(current, wanted, failed, rescue).await {
+        match self.route_by_the_log(current, wanted, failed).await {
             Some(route) if !lock(&self.leading).salvages => Some(route),
             route if self.seat.can_remake(wanted) => route,
             route => self.salvage(current, wanted).await.or(route),
@@ -71,13 +65,7 @@ impl Repairer {
 
     /// The key table goes first, then the batches closest to loss, and of those the newest, which no summary counts. But those that
     /// have `failed` must not keep the member from others.
-    pub(super) async fn route_by_the_log(
-        &self,
-        current: &Snapshot,
-        wanted: &Ranges,
-        failed: &Ranges,
-        rescue: bool,
-    ) -> Option<Route> {
+    pub(super) async fn route_by_the_log(&self, current: &Snapshot, wanted: &Ranges, failed: &Ranges) -> Option<Route> {
         let (partition, own) = custody_of(&self.seat, current)?;
         let probed =
             partition.custodies().map(async |custody| (custody, self.tasks.detector.of(&custody.committee).await));
@@ -100,21 +88,14 @@ impl Repairer {
         });
         let first = stretches.first()?.start;
         let (source, senders) = best_source(&sources, first)?;
-        // Those who have lost their epoch keys can send only in a rescue.
-        let keyed = senders.without(source.resigned);
-        let is_short = |batch| holders((source, keyed), batch) < source.committee.quorum();
-        let rescue = rescue || is_short(first);
-        let senders = if rescue { senders } else { keyed };
-        // A rescue takes the others along, or a liar could make one batch after another short, and a repair pipeline of each.
         let is_alike = |batch: u64| {
             failed.contains(batch) == failed.contains(first)
-                && (rescue || !is_short(batch))
                 && best_source(&sources, batch).is_some_and(|best| best.0.tenure == source.tenure)
         };
         stretches.retain(|stretch| is_alike(stretch.start));
 
         let mut next = None;
-        let repair_session = |batches| {
+        let repair_session = |(batches, rescue)| {
             let repair_session = self.repair_session(source, own, batches, rescue);
             let (nonce, parts) =
                 (next.unwrap_or(repair_session.nonce), self.seat.stored_len(&repair_session.batches).div_ceil(PART));
@@ -125,11 +106,8 @@ impl Repairer {
             let batch = move |nth| if newest_first { stretch.end - 1 - nth } else { stretch.start + nth };
             (0..stretch.end - stretch.start).map(batch)
         };
-        let repair_sessions = self
-            .pack(stretches.into_iter().map(in_order), (source, senders), rescue)
-            .into_iter()
-            .map(repair_session)
-            .collect();
+        let repair_sessions =
+            self.pack(stretches.into_iter().map(in_order), (source, senders)).into_iter().map(repair_session).collect();
         Some(Route { repair_sessions, senders, receivers, onward: Vec::new() })
     }
 
@@ -150,29 +128,29 @@ impl Repairer {
             sharings: Vec::new(),
             content: Content::Stored,
             rescue,
-            is_hopeful: !lock(&self.leading).doubts_senders,
+            is_hopeful: true,
             lane: 0,
             nonce: u64::from_le_bytes(Prg::new(&Seed::fresh()).bytes()),
         }
     }
 
-    /// Fills load after load, each with batches that enough senders have in common.
+    /// Fills load after load, each with batches that enough senders have in common. Says of each whether it takes a rescue.
     fn pack(
         &self,
         stretches: impl Iterator<Item = impl Iterator<Item = u64>>,
         (source, present): Source<'_>,
-        rescue: bool,
-    ) -> Vec<Ranges> {
-        let (mut loads, current) = (Vec::<Ranges>::new(), self.seat.node.replica().current());
+    ) -> Vec<(Ranges, bool)> {
+        let (mut loads, current) = (Vec::<(Ranges, bool)>::new(), self.seat.node.replica().current());
         // Jobs wait only for the batches that no summary counts, so those do not wait for the rest of a load.
         let counted = custody_of(&self.seat, &current).map_or(0, |(partition, _)| partition.summarised_end());
         let (mut common, mut elements) = (Seats::default(), 0);
         for mut stretch in stretches.map(Iterator::peekable) {
             let holders = stretch.peek().map(|&first| source.holders_of(first)).unwrap_or_default().among(present);
+            // Those who have lost their epoch keys can send only in a rescue.
+            let can_transfer = |seats: Seats| seats.without(source.resigned).count() >= source.committee.quorum();
+            let rescue = !can_transfer(holders);
             // A rescue can spare no holder, for it is not known which of them are honest.
-            let suffice = |common: Seats| {
-                if rescue { common == holders } else { common.among(holders).count() >= source.committee.quorum() }
-            };
+            let suffice = |common: Seats| if rescue { common == holders } else { can_transfer(common.among(holders)) };
             for batch in stretch {
                 let size = self.seat.batch(batch).map_or(LOAD, |saved| self.seat.shape(&saved).stored_len());
                 // A sender may have the batches from before a split only in the store of the whole, and the rest in its own.
@@ -180,8 +158,9 @@ impl Repairer {
                 let width = |batch| self.seat.batch(batch).map(|saved| self.seat.shape(&saved).width);
                 let kind = |batch| (is_inherited(batch), batch < counted, width(batch));
                 let is_alike = |first| kind(first) == kind(batch);
-                let has_room = |load: &Ranges| {
-                    load.count() < Load::MAX_BATCHES
+                let has_room = |(load, is_rescue): &(Ranges, bool)| {
+                    *is_rescue == rescue
+                        && load.count() < Load::MAX_BATCHES
                         && load.as_slice().len() < Load::MAX_RANGES
                         && load.iter().take(1).all(is_alike)
                         && !has_a_pack(load, batch)
@@ -190,10 +169,10 @@ impl Repairer {
                     if loads.len() == MOST_LOADS {
                         return loads;
                     }
-                    loads.push(Ranges::default());
+                    loads.push((Ranges::default(), rescue));
                     (common, elements) = (holders, 0);
                 }
-                loads.last_mut().expect("there is one by now").insert(batch..batch + 1);
+                loads.last_mut().expect("there is one by now").0.insert(batch..batch + 1);
                 (common, elements) = (common.among(holders), elements + size);
             }
         }
@@ -204,6 +183,14 @@ impl Repairer {
 /// Whether a load with one more batch would have a pack or a key table, which must go alone.
 pub(super) fn has_a_pack(load: &Ranges, batch: u64) -> bool {
     load.iter().take(1).chain([batch]).any(Derived::travels_alone)
+}
+
+/// Those of some batches that under 2t+1 of the members who are present hold.
+pub(super) fn short_of_holders(custody: &Custody, present: Seats, batches: &Ranges) -> Ranges {
+    let (source, mut short) = ((custody, present), Ranges::default());
+    let stretches = stretches(batches, &Ranges::default(), &[source]).into_iter();
+    stretches.filter(|it| holders(source, it.start) < custody.committee.quorum()).for_each(|it| short.insert(it));
+    short
 }
 
 /// A committee, and its members who are present.

@@ -18,7 +18,6 @@ use tokio::time::{Instant, timeout};
 
 use super::Repairer;
 use super::jigsaw::Jigsaw;
-use super::lead::Plea;
 use super::parts::Parts;
 use super::payload::{Carry, PART, Payload, load};
 use super::rate_limit::RateLimit;
@@ -71,9 +70,14 @@ impl Serving {
         self.desks.get(leader)?.receive_slots.get(usize::from(repair_session.lane))
     }
 
-    /// Waits until nothing that this member has signed for a leader can still reach the log.
-    pub(crate) async fn await_dock(&self, leader: Place) {
-        _ = self.desks[leader].dock.subscribe().wait_for(|dock| !dock.is_pledged()).await;
+    /// The batches that this member has signed for at a leader's request, and that may still reach the log. That leader cannot carry them again.
+    pub(crate) fn pledged(&self, leader: Place) -> Ranges {
+        self.desks[leader].dock.borrow().pledged()
+    }
+
+    /// Waits until none of some batches is.
+    pub(crate) async fn await_dock(&self, leader: Place, batches: &Ranges) {
+        _ = self.desks[leader].dock.subscribe().wait_for(|dock| !dock.pledged().meets(batches)).await;
     }
 
     fn papers(&self, batches: &Ranges) -> Arc<Fetched> {
@@ -156,6 +160,7 @@ impl Repairer {
         }
         if !sending && seat != self.seat.place {
             self.floor(&repair_session.batches).hear(seat);
+            self.watch_holders(&repair_session.batches);
         }
         let carry = Carry {
             method: payload.method(part),
@@ -163,6 +168,8 @@ impl Repairer {
             rotation: (repair_session.nonce as usize).wrapping_add(part),
             is_hopeful: repair_session.is_hopeful,
             is_urgent: self.is_urgent(repair_session.to, &repair_session.batches),
+            has_time: seat == self.seat.place && self.short_of(&repair_session.batches, &current).is_empty(),
+            senders: senders.n(),
             held: None,
             spill_store: self.spill_store.clone(),
         };
@@ -176,6 +183,13 @@ impl Repairer {
             true if task.senders.is_none() => None,
             true => self.send(repair_session, (batches, payload), part, task, carry).await,
             false => self.receive(repair_session, (batches, payload), part, task, carry).await,
+        }
+    }
+
+    /// So this member knows for itself, if it is asked to pass over one that has missed a part.
+    fn watch_holders(&self, batches: &Ranges) {
+        if let Some((_, own)) = custody_of(&self.seat, &self.seat.node.replica().current()) {
+            self.tasks.detector.watch(&own.committee, own.holders_of_any(batches));
         }
     }
 
@@ -272,7 +286,7 @@ impl Repairer {
         task: Arc<Task>,
         carry: Carry,
     ) -> Option<()> {
-        let desk = &self.serving.desks[carry.leader];
+        let (desk, set_out) = (&self.serving.desks[carry.leader], Instant::now());
         _ = desk.dock.subscribe().wait_for(|dock| dock.has_room(&repair_session.batches)).await;
         let receive_slot = self.serving.receive_slot(carry.leader, &repair_session)?;
         let tables = (repair_session.content == Content::Sealed).then(|| (batches.clone(), payload.sealed_rows(part)));
@@ -291,6 +305,7 @@ impl Repairer {
             let rows: usize = batches.iter().map(Saved::rows).sum();
             *arrival = Some(Arrival {
                 repair_session: repair_session.clone(),
+                set_out,
                 joined: Instant::now(),
                 batches,
                 papers,
@@ -349,15 +364,19 @@ impl Repairer {
         let shares =
             worker.as_mut().filter(|it| it.repair_session == repair_session && it.part == part)?.result(name).await;
         let mut arrival = receive_slot.arrival.lock().await;
-        let Arrival { batches, papers, parts, jigsaw, .. } =
+        let Arrival { set_out, batches, papers, parts, jigsaw, .. } =
             arrival.as_mut().filter(|it| it.awaits(&repair_session, part))?;
+        self.watch_holders(&repair_session.batches);
         self.floor(&repair_session.batches).credit(leader, parts.as_ref()?.elements().min(PART));
+        if leader != self.seat.place && !self.is_urgent(repair_session.to, &repair_session.batches) {
+            self.floor(&repair_session.batches).note_rival(leader);
+        }
         if parts.as_ref()?.is_empty() && jigsaw.as_ref().is_none_or(Jigsaw::is_empty) {
             let now_ms = self.seat.node.replica().current().tip.moment.time_ms;
             lock(&self.serving.limits)
                 .entry((repair_session.to, leader, false))
                 .or_default()
-                .serve(&repair_session.batches, now_ms);
+                .serve(&repair_session, now_ms);
         }
         parts.as_mut()?.add(part, name, shares);
         // The workers stay, for the sake of members that lag.
@@ -375,12 +394,12 @@ impl Repairer {
                 )
             }
         };
-        let papers = papers.join_next().await?.ok()??;
+        let (papers, set_out) = (papers.join_next().await?.ok()??, *set_out);
         // Only now is a whole load in memory, and for no longer than the disk takes. So it may go ahead of jobs.
         let (memory, repairer) = (self.tasks.scheduler.admit(Class::Rescue, len * size_of::<Fp>()).await, self.clone());
         blocking(move || {
             let (_memory, (elements, names)) = (memory, assemble()?);
-            repairer.stage(leader, load(&repair_session, from, &names), batches, papers.get()?, &elements)
+            repairer.stage((leader, set_out), load(&repair_session, from, &names), batches, papers.get()?, &elements)
         })
         .await
     }
@@ -388,7 +407,7 @@ impl Repairer {
     /// Writes a load to disk, in place of those that it pushes out of its leader's dock. This blocks.
     fn stage(
         &self,
-        leader: Place,
+        (leader, set_out): (Place, Instant),
         load: Load,
         batches: Vec<Saved>,
         papers: &Metadata,
@@ -406,7 +425,7 @@ impl Repairer {
         let batches = Vec::from_iter(batches.into_iter().map(anew));
         let until_ms = seat.node.replica().current().tip.moment.time_ms + ABANDONED.as_millis() as u64;
         let name = batches[0].sharing;
-        let ousted = desk.with_dock(|dock| dock.admit(name, load.batches, until_ms))?;
+        let ousted = desk.with_dock(|dock| dock.admit(name, load.batches, set_out, until_ms))?;
         let staged = seat
             .discard_loads(&ousted)
             .and_then(|()| seat.stage_together(Bid::Load { until_ms }, &batches, papers, elements));
@@ -434,17 +453,8 @@ impl Repairer {
             return None;
         }
         self.has_room(resharing.sponsor, &batches).then_some(())?;
-        let mut doubtful = resharing.passed_over.without(self.canvass.idlers());
-        if !doubtful.is_empty() {
-            doubtful = doubtful.among(self.tasks.detector.of(&self.seat.committee).await);
-        }
-        let is_confirmed = custody_of(&self.seat, &current)?.0.has_confirmed_page(&batches);
-        if !doubtful.is_empty() && (is_confirmed || !self.seat.can_remake(&batches)) {
-            let plea = Plea::new(resharing.passed_over, &batches, &self.seat.index().borrow());
-            lock(&self.leading).pleas.insert(leader, plea);
-            self.pleaded.notify_one();
-            return None;
-        }
+        let set_out = desk.dock.borrow().set_out(&names)?;
+        self.may_pass_over(leader, &resharing, set_out, &current).await?;
         let history = History::Custody(self.seat.tenure.partition, self.seat.tenure.number);
         node.has_on_disk(history, &current).await.then_some(())?;
         desk.with_dock(|dock| dock.pledge(&names, resharing.made_ms))?;
