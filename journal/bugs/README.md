@@ -65,6 +65,7 @@ those that are open, and [an earlier table](../earlier-figures.md#what-the-fixes
 - [ST1, ST9, ST10. One approved question gave the trip of the one driver who was in two cells](ST1-ST9-ST10-one-driver-in-two-cells.md)
 - [ST4, UL9. A run left out trips that were saved before it](ST4-UL9-late-trips-in-a-series.md)
 - [Several coordinators of one task made their plans at once](rivals-plan-at-once.md)
+- [FS1. Nodes passed 1 GB in a storm](FS1-nodes-over-a-gigabyte.md)
 
 ## Fixed
 
@@ -434,3 +435,4 @@ those that are open, and [an earlier table](../earlier-figures.md#what-the-fixes
 - [An announced boundary outlives its object](announced-boundary-outlives-its-object.md)
 - [Giving up every retired object takes the key of a later one that is a last copy](last-object-loses-its-key.md)
 - [`group indexed-rows` drops a pack that is the last copy of its trips](last-pack-dropped-by-indexed-rows.md)
+- [LM1 to LM4, HC1. Repairs took slowness for lying, and answered it with more load](LM1-LM4-slowness-taken-for-lying.md)
