@@ -367,6 +367,21 @@ for (const [about, first, second] of DOUBTS) {
   });
 }
 
+/** How many trips are asked about, when two equal orders that were saved as one trip come again with these starts. */
+async function askedAfterTwoOrders(...starts: string[]): Promise<number> {
+  const driver = await newDriver();
+  await driver.page({ ...on("10:00", "10:00"), said: { ...SAID, copies: "no" } });
+  return driver.page(on(...starts)).then(
+    () => 0,
+    (error) => (error instanceof InDoubt ? error.trips.length : Promise.reject(error)),
+  );
+}
+
+test("open bug FJ1, expected to fail: orders that were saved as one trip are asked about once their times are corrected", async () => {
+  const asked = [await askedAfterTwoOrders("10:00", "11:00"), await askedAfterTwoOrders("13:10", "14:25")];
+  assert.throws(() => assert.deepEqual(asked, [1, 2]), assert.AssertionError);
+});
+
 test("a trip that is said to be a saved one stays out once the others are saved", async () => {
   const [driver, saved] = [await newDriver(), await fares()];
   await driver.command(unlike("2024-06-02T10:00:00-05:00", "2024-06-02T11:10:00-05:00"));

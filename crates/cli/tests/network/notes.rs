@@ -141,10 +141,10 @@ fn an_odd_cell_is_asked_about_and_three_rows_are_shown_as_they_were_read() {
     let network = up();
     let table = [
         "Start,Minutes,Miles,Pay,Store,ZIP",
-        "2024-06-01 13:00,20,3,10,Aldi,60614",
-        "2024-06-01 14:00,25,,9,Aldi,60613",
-        "2024-06-01 15:00,35,6,17,KFC,60614",
-        "2024-06-01 16:00,15,2,7,Aldi,60657",
+        "2024-06-01 13:00,20,3,10,Aldi,02114",
+        "2024-06-01 14:00,25,,9,Aldi,02113",
+        "2024-06-01 15:00,35,6,17,KFC,02114",
+        "2024-06-01 16:00,15,2,7,Aldi,02157",
     ];
     let said = "--set city=boston --set platform=lyft --set service=ride --dry-run";
     send(&network, &table, said).fails(2, "Miles: it is empty. To say what it should be, give --cell '3:Miles=TEXT'");

@@ -24,6 +24,9 @@ struct States {
     zips: [String; 10],
 }
 
+/// Words in the heading of a column of names.
+const PEOPLE: [&str; 7] = ["customer", "client", "cliente", "name", "nombre", "rider", "passenger"];
+
 static STATES: LazyLock<States> = LazyLock::new(|| embedded(include_str!("../../recipes/states.json")));
 
 /// The field that a column contradicts, if any.
@@ -32,25 +35,48 @@ pub fn contradicted(table: &Table, recipe: &Recipe, column: &str) -> Option<&'st
         return Some("started_on");
     }
     let is_headed_so = says(column, "us_state");
-    // A name that the file gives may be a namesake's.
-    let has_zips = says(column, "zip") && recipe.column("city").is_some();
+    let has_zips = says(column, "zip");
+    let has_people = words(column).split(' ').any(|it| PEOPLE.contains(&it));
+    let own = |row: &Row| STATES.cities.get(usual_name("city", zones::city_in(table, recipe, row)?)?);
     let agrees = |row: &Row| {
         let cell = table.cell(row, column);
-        let own = || STATES.cities.get(usual_name("city", zones::city_in(table, recipe, row)?)?);
-        if has_zips {
+        // A spreadsheet drops a first zero. A name that the file gives may be a namesake's, so then that is suspected too.
+        if has_zips && (cell.len() >= 5 || recipe.column("city").is_some()) {
             let zip: usize = cell.split(['-', '.']).next()?.parse().ok()?;
             let states = STATES.zips.get(zip / 10_000)?;
-            return Some(own()?.iter().any(|it| states.contains(it)));
+            return Some(own(row)?.iter().any(|it| states.contains(it)));
         }
         // Elsewhere OK is a word, LA a city and Virginia a customer.
-        let state = Some(cell).filter(|it| is_headed_so || it.contains(',')).and_then(state_in)?;
-        Some(own()?.contains(state))
+        let is_place = is_headed_so || cell.contains(',') && !has_people;
+        let state = if is_street(cell) { state_of_street(cell) } else { state_in(cell).filter(|_| is_place) }?;
+        Some(own(row)?.contains(state))
     };
     let verdicts = Vec::from_iter(table.rows.iter().filter_map(agrees));
     // A ride may end far away.
     let mostly_differs = || 2 * verdicts.len() > table.rows.len() && most(&verdicts, |it| !it);
-    let differs = if is_headed_so { verdicts.contains(&false) } else { mostly_differs() };
+    let is_wholly_away = |row: &Row| {
+        let states = Vec::from_iter(row.cells.texts().filter(|it| is_street(it)).filter_map(state_of_street));
+        states.len() > 1 && own(row).is_some_and(|own| !states.iter().any(|it| own.contains(it)))
+    };
+    let some_are_away = || table.rows.iter().any(|row| agrees(row) == Some(false) && is_wholly_away(row));
+    let differs = verdicts.contains(&false) && (is_headed_so || mostly_differs() || some_are_away());
     differs.then_some("city")
+}
+
+/// Whether it begins with a house's number.
+fn is_street(cell: &str) -> bool {
+    cell.starts_with(|it: char| it.is_ascii_digit())
+        && cell.ends_with(|it: char| it.is_alphanumeric())
+        && cell.contains(' ')
+}
+
+/// With no town before them, NE and CT are parts of a street's name.
+fn state_of_street(cell: &str) -> Option<&'static String> {
+    let last_word = || {
+        let code = cell.trim_end_matches(|it: char| it.is_ascii_digit() || " -".contains(it)).rsplit(' ').next()?;
+        STATES.names.get_key_value(code).map(|(code, _)| code)
+    };
+    state_in(cell).or_else(last_word).filter(|it| cell.matches(',').count() > 1 || !matches!(it.as_str(), "NE" | "CT"))
 }
 
 /// The code of the state that a cell is, or that ends its address.
@@ -74,7 +100,22 @@ fn contradicts_dates(table: &Table, recipe: &Recipe, column: &str) -> bool {
     };
     says(column, "calendar")
         && !is_order_open
-        && (table.rows.iter().any(|row| differs(row) == Some(true)) || miscounts(table, recipe, column))
+        && (table.rows.iter().any(|row| differs(row) == Some(true))
+            || miscounts(table, recipe, column)
+            || changes_within_a_day(table, recipe, column))
+}
+
+/// Whether the figures under Day or Week change between two rows of one date.
+fn changes_within_a_day(table: &Table, recipe: &Recipe, column: &str) -> bool {
+    let changes = |pair: &[Row]| {
+        let cells = [&pair[0], &pair[1]].map(|row| table.cell(row, column));
+        let days = |row| days_of(table, recipe, row).map(Vec::from_iter).filter(|it| it.len() == 1);
+        cells[0] != cells[1]
+            && cells.iter().all(|it| it.starts_with(|it: char| it.is_ascii_digit()))
+            && days(&pair[0]).is_some_and(|it| Some(it) == days(&pair[1]))
+    };
+    matches!(words(column).split(' ').next(), Some("day" | "día" | "week" | "semana"))
+        && table.rows.windows(2).any(changes)
 }
 
 /// Whether the numbers under Day or Week fit none of the ways in which those are numbered.
@@ -87,7 +128,10 @@ fn miscounts(table: &Table, recipe: &Recipe, column: &str) -> bool {
     let all = |fits: &dyn Fn(i32, NaiveDate) -> bool| {
         rows.iter().all(|(number, days)| days.iter().any(|&day| fits(*number, day)))
     };
-    let counts_worked = || rows.iter().any(|it| it.0 <= 1) && rows.windows(2).all(|it| (it[1].0 - it[0].0).abs() <= 1);
+    // A count may go on from an earlier file. Numbers that are the months show a date that was read the wrong way round.
+    let goes_on = || rows.windows(2).any(|it| it[0].0 != it[1].0) && !all(&|number, day| day.month() as i32 == number);
+    let counts_worked =
+        || (rows.iter().any(|it| it.0 <= 1) || goes_on()) && rows.windows(2).all(|it| (it[1].0 - it[0].0).abs() <= 1);
     match words(column).split(' ').next() {
         Some("day" | "día" | "weekday" | "dow") => {
             let counts_from = |first: i32| all(&|number, day| (day.num_days_from_ce() - number).rem_euclid(7) == first);

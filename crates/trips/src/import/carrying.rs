@@ -6,7 +6,7 @@ use super::consent::{Consent, Inference};
 use super::nights::{self, LONGEST_PAUSE_S};
 use super::table::Row;
 use super::twelve_hours::{NOON_S, first_hour, from_hour};
-use super::{Recipe, Table};
+use super::{Recipe, Said, Table};
 use crate::text::clock::{date_in, is_dateless, time_of_day};
 use crate::text::words::looks;
 
@@ -32,9 +32,12 @@ struct Day<'a> {
 ///
 /// A date that heads an unbroken run of rows, whose clock only goes forward, is the file's own word for them all. A gap, a line of words or
 /// a total in the run takes the driver's. Past a sign of another day, the rows stay as they are.
-pub fn dates_down(table: &mut Table, recipe: &Recipe, consent: &Consent) {
+pub fn dates_down(table: &mut Table, recipe: &Recipe, said: &Said, consent: &Consent) {
     let dates = recipe.fields.get("started_on").filter(|it| it.value.is_none());
     let Some(at) = dates.and_then(|it| table.find(it.column.as_ref()?)) else { return };
+    if consent.is_refused(Inference::DateAbove) && !raises_question(table, recipe, said, at) {
+        return;
+    }
     let undated = undated(table, recipe, at);
     let mut cells = BTreeMap::from_iter(undated.iter().map(|it| (it.row, it.date.as_str())));
     // The question about nights does for the rows that it is about.
@@ -50,6 +53,26 @@ pub fn dates_down(table: &mut Table, recipe: &Recipe, consent: &Consent) {
         }
     }
     table.rewrite(at, |row, _| cells.get(&row.place.row).map(|&it| it.into()));
+}
+
+/// Whether a no is about some rows only, which the driver may have dated since. Otherwise it is about them all.
+fn raises_question(table: &Table, recipe: &Recipe, said: &Said, at: usize) -> bool {
+    let has_any = |table: &Table| undated(table, recipe, at).iter().any(|it| it.may_be_another_day || it.is_night);
+    let dated =
+        HashSet::<_>::from_iter(said.corrections.iter().filter(|it| table.find(&it.1) == Some(at)).map(|it| it.0));
+    let mut uncorrected = table.clone();
+    uncorrected.rewrite(at, |row, _| dated.contains(&row.place.row).then(String::new));
+    has_any(table) || has_any(&uncorrected)
+}
+
+/// Whether a trip's cell speaks of the next day, or of another in the month of a date. A store may be called Tuesday or 7/11.
+fn names_another_day(cell: &str, date: &str) -> bool {
+    let has = |number: u8| date.split(|it: char| !it.is_ascii_digit()).any(|it| it.parse() == Ok(number));
+    let is_other = |word: &str| {
+        let (one, other) = word.split_once('/')?;
+        Some(has(one.parse().ok()?) != has(other.parse().ok()?))
+    };
+    looks(cell, "next_day") || cell.split([' ', '(', ')', ',']).any(|it| is_other(it) == Some(true))
 }
 
 fn undated(table: &Table, recipe: &Recipe, at: usize) -> Vec<Undated> {
@@ -86,6 +109,7 @@ fn undated(table: &Table, recipe: &Recipe, at: usize) -> Vec<Undated> {
         day.take_if(|_| step < 0 && step + 2 * NOON_S >= LONGEST_PAUSE_S && !is_backward);
         let Some(day) = &mut day else { continue };
         day.is_broken |= !follows || !is_trip(row) || is_backward;
+        day.is_broken |= row.cells.texts().any(|it| names_another_day(it, day.date));
         day.is_night |= step < 0;
         day.last_start = start(row).or(day.last_start);
         if is_trip(row) && start(row).is_some() {

@@ -159,6 +159,11 @@ impl Consent {
         answer.unwrap_or(true)
     }
 
+    /// Whether the driver has said no for every row. That holds even where they would not have been asked.
+    pub fn is_refused(&self, inference: Inference) -> bool {
+        self.answers.get(&inference).is_some_and(|rows| rows.0.is_empty())
+    }
+
     /// The questions that are open. `change` gives nothing for a row that makes no trip anyway.
     pub fn proposals(&self, change: impl Fn(usize) -> Option<Change>) -> Vec<Proposal> {
         let unanswered = self.unanswered.borrow();

@@ -32,7 +32,7 @@ pub fn sort_rows(table: &mut Table, recipe: &Recipe) {
         if line.is_unsplit() {
             table.rows.push(row);
         } else if let Some(text) = line.caption() {
-            caption = Some(format!("it is under the line \"{text}\""));
+            caption = Some(format!("it is under the line \"{}\"", super::remarks::beginning(&text)));
             table.remarks.push((row.place.row, text));
             table.blanks.push(row);
         } else if line.is_total(&above, figures) {

@@ -15,7 +15,7 @@ pub fn shape(table: &mut Table, guess: Recipe, said: &Said, consent: &Consent) -
     layout::sort_rows(table, &first);
     let starts = first.column("started_at").into_iter().chain(guessed_start.as_deref());
     let ends = Vec::from_iter(starts.filter_map(|column| ranges::split(table, column)));
-    carrying::dates_down(table, &first, consent);
+    carrying::dates_down(table, &first, said, consent);
     carrying::names_down(table, &first, consent);
 
     let mut recipe = Recipe::of(table);

@@ -10,7 +10,7 @@ use super::guess::date_order;
 use super::row::{Fault, RowReader, within};
 use super::swapped_dates::as_meant;
 use super::twelve_hours::{first_hour, from_hour};
-use super::zones::Clock;
+use super::zones::{self, Clock};
 use super::{Source, agreeing};
 use crate::text::clock::{
     Hint, date_in, instant, is_dateless, nears_change_of_clocks, own_offset, respelt, time_of_day, timestamp,
@@ -67,7 +67,9 @@ impl Times<'_> {
     fn check_hour(&self, text: &str, time: Timestamp) -> Result<(), Fault> {
         let RowReader { table, row, recipe } = self.0;
         let may_have_moved = !table.zones.is_empty() || recipe.column("city").is_some();
-        if !may_have_moved || !matches!(Clock::of(self.0), Some(Clock::OfCity(_))) {
+        let is_asked = may_have_moved && matches!(Clock::of(self.0), Some(Clock::OfCity(_)));
+        let is_refused = recipe.consent.is_refused(Inference::CityClock) && zones::names_a_place(table, recipe, row);
+        if !is_asked && !is_refused {
             return Ok(());
         }
         let written = time_of_day(&first_hour(recipe).map_or(text.into(), |first| from_hour(text, first)));

@@ -133,6 +133,11 @@ fn claims(table: &Table, recipe: &Recipe, row: &Row) -> impl Iterator<Item = Wri
     })
 }
 
+/// Whether a row's times come with any but UTC.
+pub fn names_a_place(table: &Table, recipe: &Recipe, row: &Row) -> bool {
+    claims(table, recipe, row).any(|it| it != Written::Offset(0))
+}
+
 /// In winter and in summer.
 fn offsets(zone: &str) -> [Option<i64>; 2] {
     SEASONS.map(|it| Some(timestamp(it, Order::Month, Hint::Zone(zone)).ok()?.offset_minutes().into()))

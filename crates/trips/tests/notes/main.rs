@@ -5,6 +5,7 @@ mod copies;
 mod guesses;
 mod services;
 mod times;
+mod unseen;
 mod workbooks;
 
 use ledgerline_query::{Origin, Schema, Service, Trip};
