@@ -1,12 +1,12 @@
 # FJ1 to FJ9. The rebuilt importer dropped money, overrode a no, and refused clean files
 
-**Status:** FJ1 is open, and FJ7 and FJ8 are partly fixed. The rest are fixed.
+**Status:** FJ7 and FJ8 are partly fixed. The rest are fixed.
 
 **Found by.** A test of the rebuilt importer, against [its rules](../nothing-on-a-guess.md).
 
 | Id | How it showed | Cause | Fix |
 | --- | --- | --- | --- |
-| FJ1 | Two equal orders were saved as one trip. With one's time corrected, its $13 was saved again. | That trip's pay is neither order's, so nothing knew it. | None yet. |
+| FJ1 | Two equal orders were saved as one trip. With one's time corrected, its $13 was saved again. | That trip's pay is neither order's, so nothing knew it. | Pay is no longer added. The second order is a trip of its own, a second later, and shares time as any stack does. |
 | FJ2 | `Total cash tips,$45.50` was dropped. | Any figure under Time or Miles counted as that column's total. | Dollars, or a lone figure that is called money, can total only a column of money. |
 | FJ3 | So were `Friday quest 15.00` and `Quest 40`. | A day anywhere in a cell made it a label, and an amount needed cents. | Dates are taken out first, and the rest is judged. A whole number beside a word such as quest is money. |
 | FJ4 | So was `Referral,100.00` above the headings. | A title needed a dollar sign or a listed word. | An amount there is money, unless the title speaks of miles, hours or a rate. |
@@ -24,11 +24,11 @@
 
 **Still open.**
 
-- FJ1. A tag does not show that its trip was two orders. The next thing to try is to delete the adding of pay, and save the second order as a trip of its own, a second later.
 - FJ7: an offset of the city's other season passes, since some programs write one all year beside the right time. Argyle's addresses are not held to the city.
 - FJ8: a title that is asked about cannot be corrected with `--cell`, only in the file.
 
-**Test.** `crates/trips/tests/notes/unseen.rs`, whose ten tests of fixes all failed before. `web/test/overlaps.test.ts` has FJ1, expected to fail.
+**Test.** `crates/trips/tests/notes/unseen.rs`, whose ten tests of fixes all failed before. `web/test/overlaps.test.ts` has FJ1 on a network, where no trip was asked about before.
 A test of the command gave Chicago's ZIP codes for trips in Boston, and now gives Boston's.
+Two tests expected one trip with both orders' pay, and now expect two trips: in `verdicts.test.ts` and `support/traps.ts`.
 
-**Cost.** A question for each of these files. Time and memory were not measured again.
+**Cost.** A question for each of these files, and `shared_time` after `copies=no`. Time and memory were not measured again.

@@ -52,12 +52,15 @@ test("each question is put in turn, and a second order that is like the first ke
       for (const row of open.rows) verdicts[keyOfChange(open, row)] = answer;
     }
     const { proposals, trips } = judged(opened, said, schema, verdicts);
-    return [proposals.map(({ key }) => key), trips.map((it) => `${it.duration_s / 60} ${it.base_pay_cents}`)];
+    return [
+      proposals.map(({ key }) => key),
+      trips.map((it) => `${Math.round(it.duration_s / 60)} ${it.base_pay_cents}`),
+    ];
   };
   const both = ["copies", "shared_time"];
   assert.deepEqual(outcome(), [["copies"], []]);
   assert.deepEqual(outcome(false), [both, []]);
-  assert.deepEqual(outcome(false, true), [both, ["15 700", "25 800", "30 1200"]]);
+  assert.deepEqual(outcome(false, true), [both, ["15 700", "25 800", "15 600", "15 600"]]);
   assert.deepEqual(outcome(true, false), [both, ["20 700", "30 800", "30 600"]]);
 });
 

@@ -168,10 +168,8 @@ export const TRAPS: Record<string, Trap> = {
     isAnswerable: true,
     set(diary) {
       const line = anyLine(diary);
-      diary.insertAfter(line, { cells: { ...line.cells } });
-      line.trip!.pay *= 2;
-      line.trip!.tip *= 2;
-      diary.answers.copies = "no";
+      diary.insertAfter(line, { cells: { ...line.cells }, trip: { ...line.trip! } });
+      Object.assign(diary.answers, { copies: "no", shared_time: "no" });
     },
   },
   "cash among the tips that the pay includes": {

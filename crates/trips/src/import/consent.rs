@@ -82,7 +82,7 @@ impl Inference {
             }
             Self::Copies => {
                 "These rows have the time and the figures of an earlier row. Are they copies, which count once? If not, each \
-                 is a second order, whose pay is added to that trip."
+                 is a second order, and is saved as a trip of its own."
             }
             Self::SharedTime => {
                 "These trips overlap. Did you drive them at once, so that they share that time? If not, each keeps its whole \

@@ -56,12 +56,10 @@ pub fn is_certain(table: &Table, recipe: &Recipe, first: &Row, other: &Row) -> b
     }
 }
 
-/// Makes one trip of two orders that took the same time and way.
-pub fn add_pay(first: &mut Trip, other: &Trip) {
-    first.base_pay_cents = first.base_pay_cents.saturating_add(other.base_pay_cents);
-    first.tip_cents = first.tip_cents.saturating_add(other.tip_cents);
-    first.bonus_cents = first.bonus_cents.saturating_add(other.bonus_cents);
-    first.rider_fare_cents = first.rider_fare_cents.zip(other.rider_fare_cents).map(|(a, b)| a.saturating_add(b));
+/// The same trip, so many seconds later.
+pub fn delayed(trip: &Trip, seconds: i64) -> Option<Trip> {
+    let offset_s = 60 * i32::from(trip.started_at.offset_minutes());
+    Some(Trip { started_at: Timestamp::from_unix(span(trip).0 + seconds, offset_s)?, ..trip.clone() })
 }
 
 fn ids<'a>(table: &'a Table, recipe: &'a Recipe) -> Option<&'a String> {

@@ -106,8 +106,9 @@ struct Trips<'a> {
     imported: Imported,
     /// The index of each trip's first row.
     firsts: Vec<usize>,
-    /// The index of each trip by its work, and by the number of each row that is in it or is a copy of it.
-    by_work: HashMap<Trip, usize>,
+    /// The index of each trip by its work, with the seconds by which the last order like it was delayed.
+    by_work: HashMap<Trip, (usize, i64)>,
+    /// That index by the number of its row, and of each copy of that.
     by_row: HashMap<usize, usize>,
 }
 
@@ -150,12 +151,12 @@ impl<'a> Trips<'a> {
         spans.as_ref().map_or_else(|| vec![table.rows[index].place.clone()], |spans| spans[index].places.clone())
     }
 
-    /// Equal trips would be saved once, so a second order that is like the first makes one trip with it.
-    fn take(&mut self, index: usize, trip: Trip) -> Result<(), ImportError> {
+    /// Equal trips would be saved once, so a second order that is like the first begins a second later.
+    fn take(&mut self, index: usize, mut trip: Trip) -> Result<(), ImportError> {
         let (table, recipe, places) = (&self.export.table, self.recipe, self.places(index));
         let row = &table.rows[index];
-        let work = if recipe.own_columns { trip.clone() } else { copies::zoneless(&trip) };
-        let at = *self.by_work.entry(work).or_insert(self.firsts.len());
+        let work = |trip: &Trip| if recipe.own_columns { trip.clone() } else { copies::zoneless(trip) };
+        let (at, _) = *self.by_work.entry(work(&trip)).or_insert((self.firsts.len(), 0));
         self.by_row.insert(row.place.row, at);
         if let Some(&first) = self.firsts.get(at)
             && (copies::is_certain(table, recipe, &table.rows[first], row)
@@ -165,14 +166,20 @@ impl<'a> Trips<'a> {
             return Ok(());
         }
         totals::check_row(table, recipe, row, doubts::earned(&trip).into())?;
-        if let Some(first) = self.imported.trips.get_mut(at) {
-            copies::add_pay(first, &trip);
-            self.imported.places[at].extend(places);
-        } else {
-            self.imported.trips.push(trip);
-            self.imported.places.push(places);
-            self.firsts.push(index);
+        if at < self.firsts.len() {
+            let written = trip.clone();
+            while self.by_work.contains_key(&work(&trip)) {
+                let Some((_, delay_s)) = self.by_work.get_mut(&work(&written)) else { break };
+                *delay_s += 1;
+                let Some(later) = copies::delayed(&written, *delay_s) else { break };
+                trip = later;
+            }
+            self.by_work.insert(work(&trip), (self.firsts.len(), 0));
+            self.by_row.insert(row.place.row, self.firsts.len());
         }
+        self.imported.trips.push(trip);
+        self.imported.places.push(places);
+        self.firsts.push(index);
         Ok(())
     }
 

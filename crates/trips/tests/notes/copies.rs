@@ -98,3 +98,13 @@ fn of_two_copies_with_no_id_the_one_in_its_citys_zone_is_kept() {
     let read = trips(&[&activities(copies)], json!({}));
     assert_eq!(Vec::from_iter(read.iter().map(|it| it.started_at.offset_minutes())), [-300]);
 }
+
+#[test]
+fn equal_orders_are_trips_of_their_own_and_so_keep_the_pay_by_which_they_are_known_again() {
+    let row = "2024-06-13,19:30,30,7,13";
+    let said = json!({"copies": {"value": "no"}, "shared_time": {"value": "yes"}});
+    let read = trips(&[HEADINGS, row, row, row], said);
+    let saved = read.iter().map(|it| format!("{} {}", it.started_at.local().format("%T"), it.base_pay_cents));
+    assert_eq!(Vec::from_iter(saved), ["19:30:00 1300", "19:30:01 1300", "19:30:02 1300"]);
+    assert_eq!(read.iter().map(|it| it.duration_s).sum::<u32>(), 1802);
+}
