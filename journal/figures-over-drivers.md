@@ -28,7 +28,7 @@ A test of studies read one driver's trip from each, exactly, with one ordinary a
 | a weighted sum of a subquery's totals | tables | trips | atoms of the conditions on rows, times those on trips |
 | the same under `CASE`, `FILTER`, `least`, or a key on totals | tables | trips | each condition on totals is a key, so "has both" is an atom |
 | the subquery's `HAVING`, and `WHERE` over it | tables | | it narrows all figures alike, and the atoms are tested within it |
-| a product, quotient, variance, covariance or correlation of totals | lone tables | pairs, or more | **kinds**: ten drivers with all that it reads, and ten with two trips of each. **Not** a count that all drivers but one share |
+| a product, quotient, variance, covariance or correlation of totals | lone tables | pairs, or more | **kinds**: ten drivers who each have two trips of every kind that it reads. **Not** a count that all drivers but one share |
 | a quantile of several totals | tables, and a study's subquery | | **kinds**: ten drivers with all that it reads |
 | counts of a subquery's rows | tables | rows | atoms of the conditions on rows |
 | `count(DISTINCT driver_id)`; the number of clusters or of driver effects | tables, fits | drivers | ten in each, and its trips' atoms. **Not** the overlap of two such counts |
@@ -63,11 +63,14 @@ Wrong guesses, and what they led to:
 
 ## Subqueries: kinds as marks
 
-A figure over totals may be of any degree, so pairs do not do. But the audit already had a notion for "zero on the rich rows, so zero on the poor": the mark. A figure that is more than a weighted sum must pass with a mark for the rows that have all its kinds, and with one for two trips of each kind.
+A figure over totals may be of any degree, so pairs do not do. But the audit already had a notion for "zero on the rich rows, so zero on the poor": the mark. A figure that is more than a weighted sum must pass with a mark for the rows that have two trips of every one of its kinds.
 The kinds are those of all such figures of the table, since the variance of all trips less those of Uber's and Lyft's is their covariance.
 
-- The first form had one mark, for two trips of every kind at once. It withheld a covariance where ten drivers had each made one trip on the other platform.
+- The first form had one mark, for two trips of every kind at once. It withheld a covariance where ten drivers had each made one trip on the other platform. That was taken for a fault, but it was right, and is the form now.
 - The second wanted only one trip of each. Then `n * lyft_pay - uber * lyft_pay - lyft_pay` rests on those with two on Lyft, which in a narrow window is one driver.
+- The third had a mark for one trip of every kind, and one for two trips of each kind in turn. Different drivers could pass each, so `(dashes - 1) * uber_pay` [gave a trip](bugs/PR1-covariance-gives-a-trip.md).
+- Two of each kind in turn, beside one of all the others, was rejected on paper. `(uber - 1) * (lyft - 1)` is zero on all such rows, and is a test now.
+- A lone rate needs no two trips, and `(n - 1) // seconds` looked like a way through that. A rule was written for it and taken out, since the listed roundings already refuse that quotient.
 - At first a mark also cut the trips that add nothing to its figure, and the variance of Uber trips needed ten drivers who had other trips too.
 - `covar_pop(n, coalesce(lyft_pay, 0))` has a cell of drivers with no Lyft trip, who can never have all its kinds. So a kind is not asked of rows that the figure sets apart for lacking it.
   I made that change for the share `coalesce(lyft_pay, 0) // pay`, and then found that the pass for amounts had always withheld that.
@@ -97,6 +100,8 @@ The times are one run each, of the release before and of a development build aft
 | `distance_m * service \| driver_id` | cluster | 1,499 | 1,510 | 18.3, 13.0 | answered |
 | `service` and the weekday `\| driver_id` | classical | 856 | 910 | 11.8, 6.0 | answered |
 | `distance_m + city \| driver_id` | classical | 2,341 | 2,329 | 2.5, 2.0 | refused, as before |
+
+The next table, and the count after it, are of the third form of the marks. They were not taken again.
 
 | Over drivers | MB before | After | Now |
 | --- | --- | --- | --- |

@@ -34,7 +34,7 @@ fn a_figure_that_mixes_two_kinds_of_trip_needs_enough_drivers_with_both() {
         "median(lyft_pay + 1000000 * (lyft - uber))",
     ] {
         for drivers in [1, 2, 3] {
-            let both = [AS_USUAL, AS_USUAL, ON_LYFT];
+            let both = [AS_USUAL, AS_USUAL, ON_LYFT, ON_LYFT];
             let trips = careers(&[(4, &[AS_USUAL; 2]), (4, &[ON_LYFT; 2]), (drivers, &both)]);
             assert_eq!(is_withheld(&trips, figures, DRIVERS), drivers < 3, "{figures}, {drivers}");
         }
@@ -54,9 +54,31 @@ fn one_that_is_a_plain_sum_on_drivers_with_one_trip_needs_enough_with_two() {
 #[test]
 fn so_does_one_that_mixes_two_kinds_with_two_of_each() {
     for drivers in [1, 3] {
-        let trips = careers(&[(5, &[AS_USUAL, AS_USUAL, ON_LYFT]), (drivers, &[ON_LYFT; 2])]);
+        let both = [AS_USUAL, AS_USUAL, ON_LYFT, ON_LYFT];
+        let trips = careers(&[(5, &[AS_USUAL, AS_USUAL, ON_LYFT]), (drivers, &both)]);
         let figures = "sum(n * lyft_pay) - sum(uber * lyft_pay) - sum(lyft_pay)";
         assert_eq!(is_withheld(&trips, figures, DRIVERS), drivers < 3);
+    }
+}
+
+#[test]
+fn two_trips_of_one_kind_count_only_beside_the_other_kinds() {
+    // The covariance and the means give the sum of `(uber - 1) * lyft_pay`, to which only the last drivers add.
+    let (figures, drivers) =
+        ("avg(uber), avg(lyft_pay), covar_pop(uber, lyft_pay)", format!("{DRIVERS} WHERE uber > 0"));
+    for count in [1, 3] {
+        let both = [AS_USUAL, AS_USUAL, ON_LYFT, ON_LYFT];
+        let trips = careers(&[(4, &[AS_USUAL, ON_LYFT, ON_LYFT]), (4, &[AS_USUAL; 2]), (count, &both)]);
+        assert_eq!(is_withheld(&trips, figures, &drivers), count < 3, "{count}");
+    }
+}
+
+#[test]
+fn nor_is_it_enough_that_some_have_two_of_one_kind_and_others_two_of_the_other() {
+    for count in [1, 3] {
+        let both = [AS_USUAL, AS_USUAL, ON_LYFT, ON_LYFT];
+        let trips = careers(&[(4, &both[1..]), (4, &both[..3]), (count, &both)]);
+        assert_eq!(is_withheld(&trips, "sum((uber - 1) * (lyft - 1))", DRIVERS), count < 3, "{count}");
     }
 }
 

@@ -2,7 +2,7 @@
 //! driver who has both, and beside a plain sum on the one who has two trips. So may the difference of two variances.
 //!
 //! So the trips under a subquery are sorted into the *kinds* that such figures tell apart. Each figure must pass with a mark for the
-//! rows that have all the kinds that it reads, and again with one for those that have two trips of each kind in turn. A combination of
+//! rows that have two trips of every kind that it reads, all at once, since one count less one may multiply any other total. A combination of
 //! figures that is zero on such rows is zero on the rest, as with [any mark](Grid::cover). `journal/figures-over-drivers.md` has the options.
 
 use std::collections::BTreeSet;
@@ -62,27 +62,27 @@ impl Kinds {
     }
 
     /// `figures` has a measure's own.
-    fn mark(&self, subquery: &mut Subquery, figures: &mut Vec<Figure>, needs_two: bool) {
+    fn mark(&self, subquery: &mut Subquery, figures: &mut [Figure], needs_two: bool) {
         let (figure, richest) = (figures[0].clone(), self.grid.richest());
         let read = Vec::from_iter(self.totals.iter().filter(|it| figure.totals.contains(&it.0)).map(|it| &it.1));
         let atoms = BTreeSet::from_iter(read.iter().flat_map(|total| self.grid.cells(total)).flatten());
         let kinds = Vec::from_iter(atoms.into_iter().filter(|&atom| richest[atom]));
-        let (mut has_all, mut marks) = (Vec::new(), Vec::new());
-        for &kind in &kinds {
-            let (trips, may_have) = (self.grid.filter_of(kind), self.may_have(subquery, &figure, kind));
-            let mut has = |fewest| count(subquery, &trips).among(Ranges::from(Ranges::position(fewest)));
-            has_all.extend((kinds.len() > 1).then(|| Filter::any([has(1), may_have.clone().negated()])));
-            marks.extend(needs_two.then(|| Filter::all([has(2), may_have, trips.clone()])));
-        }
-        if !has_all.is_empty() {
-            // As one condition it is one key, however many kinds there are.
-            let has_all = Filter::Among(Expr::indicator(Filter::all(has_all)), Ranges::integers(1, 1), true);
-            marks.push(Filter::all([has_all, Filter::any(read.iter().map(|total| total.rows.clone()))]));
-        }
-        if !marks.is_empty() {
-            let marked = |mark| Figure { marks: [&figure.marks[..], &[mark]].concat(), ..figure.clone() };
-            *figures = marks.into_iter().map(marked).collect();
-        }
+        let mut has_enough = |kind| {
+            let fewest = Ranges::from(Ranges::position(if needs_two { 2 } else { 1 }));
+            [count(subquery, &self.grid.filter_of(kind)).among(fewest), self.may_have(subquery, &figure, kind)]
+        };
+        let mark = match kinds[..] {
+            [kind] if needs_two => Filter::all(has_enough(kind).into_iter().chain([self.grid.filter_of(kind)])),
+            [] | [_] => return,
+            _ => {
+                let each =
+                    kinds.iter().map(|&kind| has_enough(kind)).map(|[has, may]| Filter::any([has, may.negated()]));
+                // As one condition it is one key, however many kinds there are.
+                let has_all = Filter::Among(Expr::indicator(Filter::all(each)), Ranges::integers(1, 1), true);
+                Filter::all([has_all, Filter::any(read.iter().map(|total| total.rows.clone()))])
+            }
+        };
+        figures[0].marks.push(mark);
     }
 
     /// The rows that can have a kind, as far as a figure's own cuts tell. `coalesce` of Uber's total sets apart those with no Uber trip.
