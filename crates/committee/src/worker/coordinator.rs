@@ -17,6 +17,8 @@ pub(super) struct Coordinating {
     held_until: Option<Duration>,
     /// Those who have called the roll, or have been marked for failing to.
     pub has_had_turn: BTreeSet<Place>,
+    /// When each last called.
+    last_calls: BTreeMap<Place, Duration>,
     /// Those whose turn this member has taken. Each can pass it once.
     passers: BTreeSet<Place>,
     /// Those whose result this member has taken. Each other can give it one.
@@ -60,6 +62,7 @@ impl Coordinating {
             serial: 0,
             held_until: None,
             has_had_turn,
+            last_calls: BTreeMap::new(),
             passers,
             stand_ins,
             given_way,
@@ -192,6 +195,7 @@ impl<P: Program> Worker<P> {
     /// Several members call the roll at once if they want a chunk done again, or if one passes over another as a laggard.
     /// All pause but the latest in the task's order, unless its result has been had before.
     pub(super) fn give_way(&mut self, caller: Place) {
+        self.coordinating.last_calls.insert(caller, self.now);
         let is_eager = matches!(self.coordinating.state, State::Calling(_) | State::Waiting { pause: Some(_), .. });
         let outranks =
             || self.may_coordinate(caller) && !self.coordinates_badly(caller) && self.outranks(caller, self.me);
@@ -208,25 +212,36 @@ impl<P: Program> Worker<P> {
         self.program.is_chunk() && is_unheard && self.outranks(self.me, caller)
     }
 
-    /// Whether this member's plan should wait for rivals, a moment for each, and notes until when. Those that outrank it are to go
-    /// first, and any other must be in the plan, or would never learn of it.
+    /// Whether this member's plan should wait for a rival's, and notes until when.
     ///
     /// Tasks other than chunks can have several callers too: one more for each turn that goes by while a transfer waits for its totals.
     /// The answer that completes one's roll call completes them all. Their attempts would then spend each other's masks, and whoever
     /// abstained for that would be struck out of its crews.
+    ///
+    /// A caller that is ahead in turn is ready first, so it is given ample time. One that is behind may have passed this member over,
+    /// and would then not hold back, so it has a moment. So has one that is yet to answer, which would else not learn of the plan.
     fn yields_to_rivals(&mut self) -> bool {
-        let State::Calling(call) = &self.coordinating.state else { return false };
-        let is_calling =
-            |place: &Place| self.following.get(place).is_some_and(|it| it.tickets.serials().next().is_some());
-        let goes_first = |caller| self.outranks(caller, self.me) && !self.coordinates_badly(caller);
-        let callers = self.coordinating.has_had_turn.iter().copied().filter(is_calling);
-        let rivals = callers.filter(|&caller| goes_first(caller) || !call.present.contains_key(&caller)).count();
+        let (Coordinating { state, last_calls, stand_ins, .. }, timeout) = (&self.coordinating, self.host.timeout);
+        let State::Calling(call) = state else { return false };
+        let is_calling = |&(place, &at): &(&Place, &Duration)| {
+            let has_ticket = self.following.get(place).is_some_and(|it| it.tickets.serials().next().is_some());
+            *place != self.me && has_ticket && self.now <= at + timeout * (STALL + 1)
+        };
+        let (mut ahead, mut wait) = (0, Duration::ZERO);
+        for (&caller, _) in last_calls.iter().filter(is_calling) {
+            let (is_behind, is_good) = (self.outranks(caller, self.me), !self.coordinates_badly(caller));
+            if is_good && !is_behind && self.is_reliable(caller) && !stand_ins.contains(&caller) {
+                ahead += 1;
+                wait = timeout / 4 * (3 + ahead);
+            } else if (is_good && is_behind) || !call.present.contains_key(&caller) {
+                wait = wait.max(timeout / 8);
+            }
+        }
         // A driver waits for a batch, and choosing its uploads again would count as another try.
-        let applies = self.program.class() != Class::Intake && !self.program.is_chunk();
+        let applies = !wait.is_zero() && self.program.class() != Class::Intake && !self.program.is_chunk();
         let State::Calling(call) = &mut self.coordinating.state else { return false };
         let since = call.yielding.as_ref().map_or(self.now, |wait| wait.start);
-        let wait = since..since + self.host.timeout / 8 * rivals as u32;
-        applies && rivals > 0 && call.yielding.insert(wait).contains(&self.now)
+        applies && call.yielding.insert(since..since + wait).contains(&self.now)
     }
 
     fn outranks(&self, one: Place, other: Place) -> bool {
