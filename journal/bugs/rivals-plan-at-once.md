@@ -15,21 +15,24 @@
 - Two attempts at the home's round name the same masks. Members abstain from the second, its coordinator strikes one for that, and leaves it out of its next chunk's crew.
 - A first coordinator that paused for 2 s came back as a laggard, and a second attempt ran beside its own.
 
-**Fix.** A coordinator that could make its plan waits an eighth of a timeout for each caller that outranks it or has yet to answer it. The latest in turn ranks first, since it may have passed the earlier one over, and would not hold back for it.
+**Fix.** A coordinator that could make its plan gives callers ahead of it in turn a timeout to make theirs. It waits an eighth of one for a caller behind it, which may have passed it over and would not hold back, and for one that has yet to answer.
 The member that was first in turn as a job's task began is waited for in its first attempt, laggard or not, until that attempt has lost time too.
 
-**What was tried.** These are the seeds of `world --scenario pauses --committee 7 --trips 6000 --kbit 200000`, among the first twelve, that had an attempt too many.
+**What was tried.** These are the seeds of `world --scenario pauses --committee 7 --trips 6000 --kbit 200000`, among the first twelve, that had an attempt too many. The fourth release has one in six of the first eight.
 
 | Rule | Seeds | Why |
 | --- | --- | --- |
 | one wait, for a caller that outranks it, in jobs only | 4, 7, 8, 11 | the winner left a laggard out of its plan, which then made its own; restocking had rivals too; the paused coordinator |
 | also for any caller that is unheard, in all but saving; the first in turn is borne with | 2, 10 | when the highest caller made no plan, the others' waits ended together |
 | a wait for each rival (seeds 0 to 6 only) | 0 | the rival's senders answered only its repeated call, so it was ready 110 ms later. Its plan came 15 ms after the wait had ended |
+| the earlier goes first, since it is ready first (seed 0 only) | none | |
 
 **Tests.** That one, unchanged, and `of_two_who_call_the_roll_at_once_only_one_makes_a_plan`. The liar of `a_coordinator_that_never_falls_back_and_spoils_its_own_attempts_loses_its_turns` runs an honest worker, which now gave its turn away. It is told not to.
 
-**Cost.** None without rivals. A liar that calls and makes no plan costs such a task an eighth of a timeout.
+**Cost.** None without rivals. A liar that calls and makes no plan costs such a task an eighth of a timeout, or a whole one if it is ahead in turn and in good standing.
 
-**Still open.** Any fixed wait leaves that race. The earlier caller is ready first, so it should win unless the later has passed it over, and nothing yet tells it which.
-In seeds 3 and 8 a pause also added 10 or 11% to the bytes, where the test allows under 10. In one of them a chunk lost its crew, which was not traced.
+**A second cause,** of the test's limit on bytes. A pause of 2 s in a large step drew a second complaint, which goes to every witness, and on waking the dealers sent each a copy: 20 and 29 MB in a job of 230.
+A crew-only attempt now puts that complaint off while its job bears a pause.
+
+**Still open.** A member that was passed over after a pause can be first in turn again in the next round. It lacks what the crew has kept, so that chunk repeats its earlier rounds, for 8% of the bytes (seed 3).
 A second plan for one chunk still has the whole job fall back.

@@ -28,6 +28,14 @@ pub(super) struct Forbearance {
     first: Option<Place>,
 }
 
+impl Forbearance {
+    /// Whether to put off a second complaint, which goes to every witness. A dealer that is only pausing would on waking send each of
+    /// them a copy of each parcel. An honest coordinator is witness enough, and any other can spoil a crew-only attempt anyway.
+    pub fn spares_witnesses<O: Send>(&self, run: &Run<O>) -> bool {
+        run.waited > 1 && run.timeout * run.waited < self.time && run.attempt.setting.plan.is_crew_only()
+    }
+}
+
 impl<P: Program> Worker<P> {
     /// Has it bear a member's pause for so long, where going on without that would repeat earlier work. Those who are `gone` are not pausing.
     pub fn forbear(&mut self, time: Duration, gone: Vec<Place>) {

@@ -565,7 +565,9 @@ impl<P: Program> Worker<P> {
         }
         let next = now + run.timeout;
         if run.waited < STALL {
-            run.attempt.grumble();
+            if !self.forbearance.spares_witnesses(run) {
+                run.attempt.grumble();
+            }
         } else if run.attempt.is_passed_over() {
             // The crew have their results, and will not coordinate.
             self.coordinating.stop_holding_back();
