@@ -101,7 +101,7 @@ The times are one run each, of the release before and of a development build aft
 | `service` and the weekday `\| driver_id` | classical | 856 | 910 | 11.8, 6.0 | answered |
 | `distance_m + city \| driver_id` | classical | 2,341 | 2,329 | 2.5, 2.0 | refused, as before |
 
-The next table, and the count after it, are of the third form of the marks. They were not taken again.
+The next table, and the count after it, are of the third form of the marks. Its last two rows were asked again under the present form, and are still shown.
 
 | Over drivers | MB before | After | Now |
 | --- | --- | --- | --- |

@@ -8,5 +8,6 @@
 - **Fix.** One mark in place of several: the rows that have two trips of every kind that the figure reads (`query/src/audit/totals.rs`). [The decision](../figures-over-drivers.md#subqueries-kinds-as-marks) has the other forms.
 - **More of the kind,** closed too: `(uber - 1) * (lyft - 1)`, where many have two trips on one platform or on the other.
 - **Test.** In `crates/lab/tests/jobs/products_of_totals.rs`: `two_trips_of_one_kind_count_only_beside_the_other_kinds`, and the one after it. Both fail with the earlier marks.
+  On a real network, the first case now has its covariances withheld and its means shown.
   Two older tests there wanted figures shown though nobody had two trips on both platforms, which is the rule that leaked. Their few drivers now have two on each, and they expect what they did.
-- **Cost.** A product of two platforms' totals is withheld unless ten drivers have two trips on each, where one on each would do. That bites in narrow windows, and with many kinds. Such a figure has one key for its kinds, where it had one more for each kind. Bytes and times were not measured.
+- **Cost.** A product of two platforms' totals is withheld unless ten drivers have two trips on each, where one on each would do. That bites in narrow windows, and with many kinds. Such a figure has one key for its kinds, where it had one more for each kind. On `synth --rows 40000 --seed 7` the covariance of Uber trips and DoorDash pay is still shown, alone and beside two variances. Bytes and times were not measured.
