@@ -602,6 +602,8 @@ mod tests {
         }
         // The other members have only now got their last pieces.
         assert_eq!((pool.is_busy(now), pool.revive(manifest, now)), (false, true));
+        assert_eq!((pool.fate(manifest, now), pool.on_offer(now).count()), (Fate::Held, 0));
+        pool.whole().for_each(|pooled| pooled.pass(now));
         assert_eq!((pool.fate(manifest, now), pool.on_offer(now).count()), (Fate::Held, 1));
         pool.prune(now + KEPT, |_, _| false);
         assert!(pool.is_empty());
