@@ -25,5 +25,6 @@ and that differs from the first by the late drivers alone, so it needs ten of th
 **Tests.** `rules/samples/standing.rs` has the late runs, the claim of a series of the past, and UL9 as an expected failure.
 
 **Tests that changed.** The test of each period's days now expects a run to count its first three days too. The search in `histories.rs` let any job sum any upload's trip. It now gives each upload's trips a week, and lets a run on a sample take only its own.
+A second reader found that weaker, since no upload could then count in two runs, which is just what the new rule allows. So in sixty more histories each upload has trips of both weeks.
 
 **Cost.** A series that begins in the past uses up its ranges until today, and not only until three days after its last period. The state keeps 40 bytes more for each run.

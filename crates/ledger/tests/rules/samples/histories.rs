@@ -1,8 +1,8 @@
 //! A search of random histories for a combination of sums that rests on one driver, and is not one of standard answers alone.
 //!
 //! The real log says what each job reads and counts. The analyst sums any trips that it likes, and is shown a sum if two drivers count in
-//! it. Each upload has a trip that a study takes, and most have one that it holds out. Both began in one week, and only that week's run
-//! of a standing study can take them. The same search must find a leak without each rule.
+//! it. Each upload has a trip that a study takes, and most have one that it holds out. It has those in one week or in each of two, and
+//! only a week's own run can take them from a sample. The same search must find a leak without each rule.
 
 use ledgerline_sharing::{Digest, Field, Fp, Prg};
 
@@ -59,6 +59,8 @@ struct History {
     paired: Uploads,
     /// The week in which each one's trips began, counted from the start.
     weeks: Vec<u32>,
+    /// Whether each upload has trips of both weeks, and so has two of the places above.
+    has_both_weeks: bool,
     jobs: Vec<Asked>,
     /// The version of the last approved job before the resolution, and the last position that a decree has kept.
     spent: [Position; 2],
@@ -86,6 +88,7 @@ impl History {
             kept: 0,
             paired: 0,
             weeks: Vec::new(),
+            has_both_weeks: seed >= 120,
             jobs: Vec::new(),
             spent: Default::default(),
         };
@@ -156,11 +159,13 @@ impl History {
         let chosen = Vec::from_iter(chosen.take(Uploads::BITS as usize - self.uploads.len()));
         // One from elsewhere, whose trips no question takes, lets an edition be made.
         let saved = self.log.upload(chosen.iter().copied().chain([one_in(100)]));
-        for driver in chosen {
+        let weeks = if self.has_both_weeks { vec![0, 1] } else { vec![(saved.0 % 2) as u32] };
+        let parts = chosen.into_iter().flat_map(|driver| weeks.iter().map(move |&week| (driver, week)));
+        for (driver, week) in parts.take(Uploads::BITS as usize - self.uploads.len()) {
             self.kept |= 1 << self.uploads.len();
             self.paired |= Uploads::from(is_paired) << self.uploads.len();
             self.uploads.push((saved, driver));
-            self.weeks.push((saved.0 % 2) as u32);
+            self.weeks.push(week);
         }
     }
 
@@ -293,7 +298,7 @@ fn rank(sums: &[[Uploads; 2]], on: Uploads) -> usize {
 #[test]
 fn no_combination_of_sums_rests_on_one_driver_and_one_does_without_each_rule() {
     let (start, mut shown, mut needless) = (crowded(1), 0, Vec::from_iter(0..RULES.len()));
-    for seed in 0..120 {
+    for seed in 0..180 {
         let mut history = History::new(&start, seed);
         for _ in 0..200 {
             let sums = history.draw(None);
@@ -306,5 +311,5 @@ fn no_combination_of_sums_rests_on_one_driver_and_one_does_without_each_rule() {
         }
     }
     assert_eq!(Vec::from_iter(needless.iter().map(|&rule| RULES[rule])), [], "nothing leaked without these");
-    assert!(shown > 2 * 120 * 200, "only {shown} sums were shown");
+    assert!(shown > 2 * 180 * 200, "only {shown} sums were shown");
 }
