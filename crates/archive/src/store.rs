@@ -25,6 +25,11 @@ pub trait Store {
 
     /// The slots of which it has any fragment, in order. Those that the node no longer owns are to be handed on.
     fn slots(&self) -> impl Iterator<Item = Slot>;
+
+    /// Tries again whatever the disk has given an error for, and returns the slots for which it still does. It may have any fragment of those.
+    fn failing_slots(&self) -> BTreeSet<Slot> {
+        BTreeSet::new()
+    }
 }
 
 /// Fragments on disk. Every call blocks, but for [`Store::holds`] and [`Store::slots`], and only calls about one slot wait for each other.
@@ -38,6 +43,8 @@ struct Shelf {
     /// It is locked while one of its files is checked or changed.
     folder: Mutex<Option<Dir>>,
     held: Mutex<BTreeSet<Name>>,
+    /// Those that are not held only because their last reading failed.
+    unread: Mutex<BTreeSet<Name>>,
 }
 
 /// What came of scrubbing some fragments.
@@ -114,6 +121,7 @@ impl DiskStore {
         slot: Slot,
         read: impl FnOnce(&Dir, String) -> Result<Option<Vec<u8>>>,
     ) -> Result<Option<Fragment>> {
+        self.unread(slot).remove(name);
         let Some(dir) = folder else { return Ok(None) };
         let checked = read(dir, name.to_string()).and_then(|bytes| {
             let Some(bytes) = bytes else { return Ok(None) };
@@ -123,12 +131,14 @@ impl DiskStore {
                 sound => Ok(sound),
             }
         });
+        // A sync of its folder may have failed since it was written.
+        let is_new = matches!(checked, Ok(Some(_))) && !self.held(slot).contains(name);
+        let checked = if is_new { dir.sync().and(checked) } else { checked };
         match checked {
-            // A sync of its folder may have failed since it was written.
-            Ok(Some(_)) if !self.held(slot).contains(name) => _ = dir.sync().map(|()| self.held(slot).insert(*name))?,
-            Ok(Some(_)) => {}
-            Ok(None) | Err(_) => _ = self.held(slot).remove(name),
-        }
+            Ok(Some(_)) => self.held(slot).insert(*name),
+            Ok(None) => self.held(slot).remove(name),
+            Err(_) => self.unread(slot).insert(*name) | self.held(slot).remove(name),
+        };
         checked
     }
 
@@ -158,6 +168,15 @@ impl DiskStore {
 
     fn held(&self, slot: Slot) -> MutexGuard<'_, BTreeSet<Name>> {
         lock(&self.slots[slot.index()].held)
+    }
+
+    fn unread(&self, slot: Slot) -> MutexGuard<'_, BTreeSet<Name>> {
+        lock(&self.slots[slot.index()].unread)
+    }
+
+    fn read_again(&self, slot: Slot) -> Result<()> {
+        let (folder, unread) = (self.folder(slot)?, self.unread(slot).clone());
+        unread.iter().try_for_each(|name| self.check(&folder, name, slot, |dir, file| dir.read(file)).map(drop))
     }
 }
 
@@ -193,6 +212,10 @@ impl Store for DiskStore {
 
     fn slots(&self) -> impl Iterator<Item = Slot> {
         Slot::all().filter(|&slot| !self.held(slot).is_empty())
+    }
+
+    fn failing_slots(&self) -> BTreeSet<Slot> {
+        Slot::all().filter(|&slot| self.read_again(slot).is_err()).collect()
     }
 }
 

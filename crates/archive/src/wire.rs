@@ -31,6 +31,8 @@ pub enum Request {
     Held(BTreeSet<Slot>, Vec<u64>),
     /// For the slots of which it has any fragment, its own or not.
     Slots,
+    /// For those for which its disk gives errors.
+    FailingSlots,
 }
 
 impl Request {
@@ -67,12 +69,13 @@ impl Request {
                 Some(slots.iter().flat_map(|&slot| names.chunks(8).map(move |names| byte(slot, names))).collect())
             }
             Self::Slots => borsh::to_vec(&BTreeSet::from_iter(store.slots())).ok(),
+            Self::FailingSlots => borsh::to_vec(&store.failing_slots()).ok(),
         };
         Ok(reply.unwrap_or_default())
     }
 }
 
-/// Reads the reply to [`Request::Slots`], in order.
+/// Reads the reply to [`Request::Slots`] or [`Request::FailingSlots`], in order.
 pub(crate) fn read_slots(reply: &[u8]) -> Option<Vec<Slot>> {
     borsh::from_slice::<BTreeSet<Slot>>(reply).ok().map(Vec::from_iter)
 }

@@ -39,8 +39,8 @@ pub async fn target(client: &Client, id: PartitionId, petition: &Path) -> Result
     if batches.is_empty() || !batches.without(&found).is_empty() {
         return Err(Failure::Refused(match !awaited.is_empty() {
             true => format!(
-                "nodes that do not answer may have the fragments that partition {id} needs. Try again once they are back, or once \
-                 their groups have run `group revoke` on those whose disks are gone for good: {}",
+                "nodes that do not answer, or whose disks give errors, may have the fragments that partition {id} needs. Try again \
+                 once they are back, or once their groups have run `group revoke` on those whose disks are gone for good: {}",
                 Vec::from_iter(awaited.iter().map(PublicKey::to_string)).join(", ")
             ),
             false => format!("those objects of partition {id} have the fragments that they need"),

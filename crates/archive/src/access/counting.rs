@@ -43,7 +43,7 @@ impl Census {
 pub struct Losses {
     /// Those that could not be read even if every silent node had all the fragments that it may have.
     pub lost: BTreeSet<Name>,
-    /// The silent nodes that may have some, if another object depends on them.
+    /// The silent nodes, and those whose disks give errors, that may have some, if another object depends on them.
     pub awaited: BTreeSet<PublicKey>,
 }
 
@@ -92,6 +92,7 @@ impl<T: Transport> Archive<T> {
     pub async fn losses(&self, names: &[Name], passed: impl Fn(&PublicKey) -> Option<usize>) -> Losses {
         let names = Vec::from_iter(self.held(names).await.out_of_reach());
         let (trusted, disowned): (Vec<_>, _) = self.transport.nodes().into_iter().partition(|it| passed(it).is_some());
+        let failing = self.failing_slots(if names.is_empty() { &[] } else { &trusted }).await;
         let (search, doubtful) = futures::join!(self.search(&names, trusted.clone()), self.search(&names, disowned));
         // This comes last, so that a fragment which is being handed on is seen at one end or the other.
         let census = self.held(&names).await;
@@ -99,8 +100,11 @@ impl<T: Transport> Archive<T> {
         let mut silent = BTreeMap::<PublicKey, usize>::new();
         let unanswered = Slot::all().filter(|&slot| !census.answered.contains(slot));
         unanswered.filter_map(|slot| self.slots.owner(slot)).for_each(|owner| *silent.entry(owner).or_default() += 1);
-        for node in trusted.into_iter().filter(|node| !search.answered.contains(node)) {
-            *silent.entry(node).or_default() += passed(&node).unwrap_or_default();
+        for node in trusted.into_iter().filter(|_| !names.is_empty()) {
+            let (unseen, passed) = (silent.entry(node).or_default(), passed(&node).unwrap_or_default());
+            *unseen += if search.answered.contains(&node) { 0 } else { passed };
+            // A disk that gives errors is as good as silent.
+            *unseen = failing.get(&node).copied().unwrap_or(self.slots.of(&node).count() + passed).max(*unseen);
         }
         silent.retain(|_, slots| *slots > 0);
 
@@ -118,6 +122,22 @@ impl<T: Transport> Archive<T> {
             }
         }
         losses
+    }
+
+    /// For how many slots the disks of some nodes give errors, as far as those answer.
+    async fn failing_slots(&self, nodes: &[PublicKey]) -> BTreeMap<PublicKey, usize> {
+        let ask =
+            async |node| Some((node, read_slots(&self.transport.call(node, Request::FailingSlots).await?)?.len()));
+        let (mut flight, mut found) = (Flight::new(&self.transport, 0), BTreeMap::new());
+        flight.calls.extend(nodes.iter().copied().map(ask));
+        while flight.ticks < SEARCH_TICKS
+            && let Some(event) = flight.next().await
+        {
+            if let Event::Ended(answer) = event {
+                found.extend(answer);
+            }
+        }
+        found
     }
 
     /// Of how many of an object's fragments some node really sends a part, up to as many as are needed.

@@ -4,7 +4,8 @@ use std::fs;
 use std::sync::{Arc, Mutex};
 
 use ledgerline_archive::wire::{LONGEST, Request};
-use ledgerline_archive::{DiskStore, Name, Object, Scrubbed, Store};
+use ledgerline_archive::{DiskStore, Losses, NEEDED, Name, Object, Scrubbed, Store, Transport};
+use ledgerline_committee::PublicKey;
 use ledgerline_disk::Dir;
 use ledgerline_disk::faults::{self, Call};
 use tempfile::TempDir;
@@ -85,6 +86,53 @@ fn scrubbing_drops_what_is_damaged_or_gone_and_keeps_what_it_cannot_read() {
     store.put(&objects[0].fragment(slot(5))).unwrap();
     assert_eq!(store.scrub(slot(5), &store.names(slot(5)).unwrap()), Scrubbed { sound: 3, ..Scrubbed::default() });
     assert_eq!(held(&store, &names), [true, false, false, true, true]);
+}
+
+/// Every node answers from one store.
+struct OnDisk<'a>(&'a DiskStore, Vec<PublicKey>);
+
+impl Transport for OnDisk<'_> {
+    fn nodes(&self) -> Vec<PublicKey> {
+        self.1.clone()
+    }
+
+    async fn call(&self, _: PublicKey, request: Request) -> Option<Vec<u8>> {
+        Some(request.answer(self.0).unwrap_or_default())
+    }
+
+    async fn pause(&self, _: usize) {
+        std::future::pending().await
+    }
+
+    async fn compute<V>(&self, work: impl FnOnce() -> V) -> V {
+        work()
+    }
+
+    fn suspect(&self, _: PublicKey) {}
+
+    fn is_suspect(&self, _: PublicKey) -> bool {
+        false
+    }
+}
+
+#[test]
+fn an_object_whose_fragments_gave_errors_is_lost_only_once_they_are_found_to_be_gone() {
+    for is_deleted in [false, true] {
+        let ((folder, store, objects, names), roster) = (filled(1), roster(5, 3));
+        let some = || Slot::all().take(NEEDED);
+        some().for_each(|slot| store.put(&objects[0].fragment(slot)).unwrap());
+        let (nodes, slots) = (roster.iter().map(|it| it.id).collect(), dealt(&roster, 1));
+        let archive = crate::access::archive(OnDisk(&store, nodes), &slots);
+        let losses = || futures::executor::block_on(archive.losses(&names, |_| Some(0)));
+
+        let failing = faults::fail(folder.path(), Call::Read);
+        assert!(some().all(|slot| store.get(&names[0], slot).is_err()));
+        assert!(losses().lost.is_empty() && !losses().awaited.is_empty());
+        drop(failing);
+        is_deleted.then(|| fs::remove_file(file(&folder, &names[0])).unwrap());
+        let lost = names.iter().copied().filter(|_| is_deleted).collect();
+        assert_eq!(losses(), Losses { lost, awaited: [].into() });
+    }
 }
 
 #[test]

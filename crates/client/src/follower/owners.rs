@@ -88,7 +88,9 @@ impl Transport for Owners {
         let _room = room.acquire().await.ok().filter(|_| failures.load(Relaxed) == before)?;
         let bytes = request.encode();
         let patience = match request {
-            Request::Put(..) | Request::Held(..) | Request::Slots => PATIENCE + self.travel(AT_ONCE * bytes.len()),
+            Request::Put(..) | Request::Held(..) | Request::Slots | Request::FailingSlots => {
+                PATIENCE + self.travel(AT_ONCE * bytes.len())
+            }
             Request::Header(..) | Request::Shards(..) | Request::Proved(..) => READERS_PATIENCE,
         };
         drop(request);
