@@ -66,6 +66,8 @@ those that are open, and [an earlier table](../earlier-figures.md#what-the-fixes
 - [ST4, UL9. A run left out trips that were saved before it](ST4-UL9-late-trips-in-a-series.md)
 - [Several coordinators of one task made their plans at once](rivals-plan-at-once.md)
 - [FS1. Nodes passed 1 GB in a storm](FS1-nodes-over-a-gigabyte.md)
+- [FJ1 to FJ9. The rebuilt importer dropped money, overrode a no, and refused clean files](FJ1-FJ9-the-rebuilt-importer.md)
+- [MD2. Shares on failing disks could be given up once those nodes were stopped to be mended](MD2-stopped-to-be-mended.md)
 
 ## Fixed
 
@@ -436,3 +438,4 @@ those that are open, and [an earlier table](../earlier-figures.md#what-the-fixes
 - [Giving up every retired object takes the key of a later one that is a last copy](last-object-loses-its-key.md)
 - [`group indexed-rows` drops a pack that is the last copy of its trips](last-pack-dropped-by-indexed-rows.md)
 - [LM1 to LM4, HC1. Repairs took slowness for lying, and answered it with more load](LM1-LM4-slowness-taken-for-lying.md)
+- [MD1. Fragments whose reading had failed counted as gone, and a sound archive was given up](MD1-fragments-that-gave-errors.md)

@@ -89,7 +89,7 @@ test("a study is asked from its file, reviewed once, and shown with each figure'
     return page.getByLabel("a whole study").setInputFiles(file);
   };
   await choose("salary", "errors");
-  await page.getByRole("alert").getByText("Question 2 of the study: “errors”").waitFor();
+  await page.getByRole("alert").getByText(/line 8 .*`errors`/).waitFor();
   await choose("salary", "se");
   await press(page, "Run the study");
   await page.getByRole("alert").getByText("salary").waitFor();

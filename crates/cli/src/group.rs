@@ -367,8 +367,8 @@ impl Uploads {
             let failing = Vec::from_iter(failing.await.iter().map(PublicKey::to_string)).join(", ");
             if !failing.is_empty() {
                 return Err(Failure::Refused(format!(
-                    "these nodes may have those batches, on disks that give errors just now. Have them mended, or if they are lost \
-                     for good, replaced or revoked: {failing}"
+                    "these nodes may have those batches, on disks that give errors just now, or have only just gone silent. Have \
+                     them mended, or if they are lost for good, replaced or revoked: {failing}"
                 )));
             }
         }

@@ -179,6 +179,23 @@ fn shares_that_no_member_can_read_just_now_are_not_called_lost_and_cannot_be_giv
 }
 
 #[test]
+fn nor_can_they_once_a_member_is_stopped_to_have_its_disk_mended() {
+    let network = Cooperative::up(&format!("{} --nodes 4 --committee 4 --grace 10m", crate::trips::UNGUARDED));
+    network.load(&network.synthesize(100, 1)).ok();
+    await_full_strength(&network);
+    let seats = [0, 1].map(|index| seat_folder(&network, index).join("shares"));
+    let _never_mended = [0, 1, 2, 3].map(|index| stop_and_fail_reads(&network, index));
+    for shares in seats {
+        let segments = names_in(&shares).into_iter().filter(|name| !name.starts_with("key"));
+        segments.for_each(|name| fs::remove_file(shares.join(name)).unwrap());
+    }
+    network.restart();
+    eventually("they say so", || holders(&network, &partition(&network)).is_empty());
+    network.kill(&[3]);
+    exclude(&network, ["--lost", "0"]).fails(3, "have only just gone silent");
+}
+
+#[test]
 fn a_member_that_cannot_write_is_replaced() {
     let (network, mut books) = apart_from_the_council(4..9, 300);
     let member = network.members(0)[0];

@@ -349,9 +349,11 @@ impl Client {
         is_there: impl Fn(&PublicKey) -> bool,
     ) -> BTreeSet<PublicKey> {
         let is_failing = async |id: PublicKey| {
-            let peer =
-                self.follower().peer(&id).filter(|_| !self.replica().current().state.roster().is_revoked(&id))?;
-            wire::call(self.follower().endpoint(), peer, AskFailing(partition.id), SILENCE).await.ok()?.then_some(id)
+            let current = self.replica().current();
+            let peer = self.follower().peer(&id).filter(|_| !current.state.roster().is_revoked(&id))?;
+            let said = wire::call(self.follower().endpoint(), peer, AskFailing(partition.id), SILENCE).await;
+            // One that is silent may have been stopped to be mended. It has the grace period, like any holder.
+            said.unwrap_or(!current.state.roster().is_absent(&id)).then_some(id)
         };
         let ids = BTreeSet::from_iter(partition.custodies().flat_map(|it| &it.committee.members).map(|it| it.id));
         let asked = Vec::from_iter(ids.into_iter().filter(&is_there).map(is_failing));
