@@ -68,7 +68,7 @@ The kinds are those of all such figures of the table, since the variance of all 
 
 - The first form had one mark, for two trips of every kind at once. It withheld a covariance where ten drivers had each made one trip on the other platform. That was taken for a fault, but it was right, and is the form now.
 - The second wanted only one trip of each. Then `n * lyft_pay - uber * lyft_pay - lyft_pay` rests on those with two on Lyft, which in a narrow window is one driver.
-- The third had a mark for one trip of every kind, and one for two trips of each kind in turn. Different drivers could pass each, so `(dashes - 1) * uber_pay` [gave a trip](bugs/PR1-covariance-gives-a-trip.md).
+- The third had a mark for one trip of every kind, and one for two trips of each kind in turn. Different drivers could pass each, so `(dashes - 1) * uber_pay` [gave a trip](bugs/PY1-covariance-gives-a-trip.md).
 - Two of each kind in turn, beside one of all the others, was rejected on paper. `(uber - 1) * (lyft - 1)` is zero on all such rows, and is a test now.
 - A lone rate needs no two trips, and `(n - 1) // seconds` looked like a way through that. A rule was written for it and taken out, since the listed roundings already refuse that quotient.
 - At first a mark also cut the trips that add nothing to its figure, and the variance of Uber trips needed ten drivers who had other trips too.

@@ -12,6 +12,9 @@ those that are open, and [an earlier table](../earlier-figures.md#what-the-fixes
 - [K82. In a large network jobs nearly always wait for a partition under repair](K82-repairs-slow-jobs.md)
 - [N4, N5, N8, N10. What nothing in a file shows](N4-N5-N8-N10-what-no-file-shows.md)
 - [AS7. The time zones are out of date](AS7-old-time-zones.md)
+- [MD3. A withdrawal's notice loses its date in the archive](MD3-a-retired-notice-has-no-date.md)
+- [PY2 to PY4. What the tests of links and of totals leave, and what they cost](PY2-PY4-what-the-test-of-links-leaves.md)
+- [RP1. Restarts amid the test of a large upload strand it](RP1-restarts-strand-a-large-upload.md)
 
 ## Partly fixed
 
@@ -68,6 +71,7 @@ those that are open, and [an earlier table](../earlier-figures.md#what-the-fixes
 - [FS1. Nodes passed 1 GB in a storm](FS1-nodes-over-a-gigabyte.md)
 - [FJ1 to FJ9. The rebuilt importer dropped money, overrode a no, and refused clean files](FJ1-FJ9-the-rebuilt-importer.md)
 - [MD2. Shares on failing disks could be given up once those nodes were stopped to be mended](MD2-stopped-to-be-mended.md)
+- [PY1. An approved covariance of drivers' totals still gave one driver's trip](PY1-covariance-gives-a-trip.md)
 
 ## Fixed
 

@@ -1,4 +1,4 @@
-# PR1. An approved covariance of drivers' totals still gave one driver's trip
+# PY1. An approved covariance of drivers' totals still gave one driver's trip
 
 - **Status.** Fixed. The [three narrower leaks](../figures-over-drivers.md#what-is-left) stay open.
 - **Found by.** A test of the mended audit, on real networks.
