@@ -89,7 +89,10 @@ test("a study is asked from its file, reviewed once, and shown with each figure'
     return page.getByLabel("a whole study").setInputFiles(file);
   };
   await choose("salary", "errors");
-  await page.getByRole("alert").getByText(/line 8 .*`errors`/).waitFor();
+  await page
+    .getByRole("alert")
+    .getByText(/line 8 .*`errors`/)
+    .waitFor();
   await choose("salary", "se");
   await press(page, "Run the study");
   await page.getByRole("alert").getByText("salary").waitFor();
