@@ -115,6 +115,8 @@ test("a node near its limit on disk that has left can be switched off, and the n
 test("the alarms stay, marked as old, when the log has stood still for an epoch", async (context) => {
   const { network, page, nodes } = await watched(context, "--nodes 4 --committee 4 --epoch 20s");
   await load(network, crowd("miami", 3, 1000));
+  // A receipt needs only three holders, and the alarm names only holders.
+  await eventually(async () => (await network.run("status"))[0].partitions[0].holders.length === 4);
   const stopped = nodes.slice(GATEWAYS);
   for (const { pid } of stopped) process.kill(pid, "SIGKILL");
   await page.clock.setFixedTime(Date.now() + 3_600_000);
