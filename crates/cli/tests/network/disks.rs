@@ -183,14 +183,15 @@ fn nor_can_they_once_a_member_is_stopped_to_have_its_disk_mended() {
     let network = Cooperative::up(&format!("{} --nodes 4 --committee 4 --grace 10m", crate::trips::UNGUARDED));
     network.load(&network.synthesize(100, 1)).ok();
     await_full_strength(&network);
-    let seats = [0, 1].map(|index| seat_folder(&network, index).join("shares"));
-    let _never_mended = [0, 1, 2, 3].map(|index| stop_and_fail_reads(&network, index));
+    // The log cannot tell segments that are gone from those that have long given errors.
+    let seats = [1, 2, 3].map(|index| seat_folder(&network, index).join("shares"));
+    network.kill(&[1, 2, 3]);
     for shares in seats {
         let segments = names_in(&shares).into_iter().filter(|name| !name.starts_with("key"));
         segments.for_each(|name| fs::remove_file(shares.join(name)).unwrap());
     }
     network.restart();
-    eventually("they say so", || holders(&network, &partition(&network)).is_empty());
+    eventually("they say so", || holders(&network, &partition(&network)) == [0]);
     network.kill(&[3]);
     exclude(&network, ["--lost", "0"]).fails(3, "have only just gone silent");
 }
