@@ -91,7 +91,7 @@ test("a study is asked from its file, reviewed once, and shown with each figure'
   await choose("salary", "errors");
   await page
     .getByRole("alert")
-    .getByText(/line 8 .*`errors`/)
+    .getByText(/line 7 .*`errors`/)
     .waitFor();
   await choose("salary", "se");
   await press(page, "Run the study");
