@@ -2,7 +2,10 @@
 
 mod court;
 pub mod detector;
+mod driver;
 pub mod quorum;
+mod route;
+mod running;
 mod session_keys;
 pub mod siren;
 pub mod spill;
@@ -11,7 +14,7 @@ mod threads;
 pub mod timing;
 mod turns;
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
@@ -20,40 +23,35 @@ use ledgerline_client::{age, blocking, lock};
 use ledgerline_committee::message::Envelope;
 use ledgerline_committee::pouch::Pouch;
 use ledgerline_committee::{
-    Class, Committee, Conduct, EpochSecret, Event, Host, Keys, Place, Program, PublicKey, Scheduler, SuspectList, Task,
+    Class, Committee, Conduct, EpochSecret, Host, Keys, Place, Program, PublicKey, Scheduler, SuspectList, Task,
     WaitingRoom, Worker, Yielding, budget, message,
 };
 use ledgerline_ledger::{Seats, Snapshot};
 use ledgerline_messages::wire::Message;
 use ledgerline_node_core::{Node, NodeError, memory};
 use ledgerline_sharing::{Digest, Seed};
-use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc, watch};
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::sync::{Notify, Semaphore, mpsc, watch};
+use tokio::time::{Instant, sleep, timeout};
 
 use self::court::Court;
 use self::detector::Detector;
+use self::driver::Driver;
+use self::route::{Delivery, INBOX, Route};
+pub use self::running::{Aftermath, Pace, Report, Running};
 use self::session_keys::SessionKeys;
 use self::strain::Strain;
 pub use self::threads::BLOCKING_THREADS;
 use self::threads::Threads;
-use self::timing::{Lags, Scope, TELLING, Timing};
+use self::timing::{Lags, Scope, TELLING};
 use self::turns::Turns;
 
 /// A few slow round trips, unless its [`Timing`] stretches it. It decides only how soon a silent member is worked around.
 const TIMEOUT: Duration = Duration::from_secs(1);
-/// How long a worker that is no longer wanted goes on serving the attempts that it is in.
-const LINGER: Duration = Duration::from_secs(4);
 /// By then every worker that was let go has ended.
 const QUIET: Duration = Duration::from_secs(6);
 /// A node that is so far behind the log takes part in nothing, for its committees may have been released and captured.
 /// A busy node's state can be many seconds old, and it must not drop out for that.
 const OUT_OF_TOUCH: Duration = Duration::from_secs(60);
-/// A member whose link has broken is missed after so long. No lag lengthens this, since one that has restarted has nothing on its way.
-const DESERTION: Duration = Duration::from_secs(30);
-/// The longest silence that is borne for the sake of the work that is [at stake](Running::stake). Attempts time out soon after.
-const MOST_FORBEARANCE: Duration = Duration::from_secs(3);
-/// Messages from one place that may wait for one worker. Their bytes count against the sender's link meanwhile.
-const INBOX: usize = 1024;
 /// More than a message has besides its note and its parcel.
 const WRAPPING: usize = 4 << 10;
 /// Results that may wait for their owner. A lying coordinator can cause any number, so further ones are dropped.
@@ -80,166 +78,6 @@ pub struct Tasks {
     routes: Mutex<HashMap<(Digest, Place), Arc<Route>>>,
     /// Told whenever a worker has computed.
     worked: Notify,
-}
-
-struct Route {
-    task: Arc<Task>,
-    inbox: mpsc::UnboundedSender<Delivery>,
-    /// For each place, its room in the inbox.
-    room: Vec<Arc<Semaphore>>,
-    /// Those whose loss is the last that the worker has heard of them.
-    lost: Mutex<HashSet<PublicKey>>,
-    /// Whether it has a sole coordinator, as repair sessions do.
-    is_repair_session: bool,
-    /// When the work began that may be lost with one of its members.
-    stake: Arc<OnceLock<Instant>>,
-}
-
-impl Route {
-    /// Whether it is still better to wait for a member that has been silent for so long. Most silences are a machine's pauses.
-    fn forbears(&self, silence: Duration) -> bool {
-        let at_stake = self.stake.get().map_or(Duration::ZERO, |since| since.elapsed().saturating_sub(silence));
-        self.is_repair_session || silence < forbearance(at_stake)
-    }
-}
-
-/// The silence that is borne for the sake of so much work.
-fn forbearance(at_stake: Duration) -> Duration {
-    MOST_FORBEARANCE.min(at_stake / 2)
-}
-
-enum Delivery {
-    Message {
-        from: PublicKey,
-        envelope: Envelope,
-        _held: (OwnedSemaphorePermit, Bytes),
-    },
-    /// The link to this node has broken.
-    Loss(PublicKey, OwnedSemaphorePermit),
-}
-
-impl Delivery {
-    fn sender(&self) -> PublicKey {
-        let (Self::Message { from, .. } | Self::Loss(from, _)) = self;
-        *from
-    }
-}
-
-/// What a worker tells its owner. See [`Event`].
-pub enum Report<O> {
-    /// An attempt has succeeded.
-    Done {
-        /// The hash of its transcript.
-        name: Digest,
-        /// Who coordinated it.
-        coordinator: Place,
-        /// This member's share of the result.
-        output: O,
-    },
-    /// See [`Event::Lacking`].
-    Lacking,
-    /// See [`Event::Inconclusive`].
-    Inconclusive,
-    /// See [`Event::Excused`].
-    Excused,
-    /// An honest coordinator's attempt has messages that no link carries, and so will the next one's.
-    TooLong,
-}
-
-/// When a member begins to coordinate.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Pace {
-    /// When its turn comes.
-    InTurn,
-    /// At once, because it is catching up with others who are done, or turns have led nowhere.
-    Behind,
-    /// Never, and it serves nobody any longer either.
-    Over,
-}
-
-/// A worker at work. Keep it after its result, for other members may need it to get theirs.
-pub struct Running<O> {
-    reports: mpsc::Receiver<Report<O>>,
-    again: watch::Sender<Pace>,
-    news: Arc<Notify>,
-    aftermath: watch::Receiver<Aftermath>,
-    missed: watch::Receiver<Vec<Place>>,
-    roll: Arc<Mutex<Vec<Place>>>,
-    stake: Arc<OnceLock<Instant>>,
-    lingers: bool,
-}
-
-impl<O> Drop for Running<O> {
-    fn drop(&mut self) {
-        if !self.lingers {
-            self.coordinate_at(Pace::Over);
-        }
-    }
-}
-
-/// See [`Worker::aftermath`].
-pub type Aftermath = Option<Vec<(Place, Place)>>;
-
-impl<O> Running<O> {
-    /// The next report.
-    pub async fn next(&mut self) -> Report<O> {
-        match self.next_unless_dead().await {
-            Some(report) => report,
-            None => std::future::pending().await,
-        }
-    }
-
-    /// The same, or `None` if the worker has panicked or never had its key.
-    pub async fn next_unless_dead(&mut self) -> Option<Report<O>> {
-        self.reports.recv().await
-    }
-
-    /// Has the worker coordinate, in its turn, until it gets another result.
-    pub fn coordinate(&self) {
-        self.coordinate_at(Pace::InTurn);
-    }
-
-    /// The same, at either pace.
-    pub fn coordinate_at(&self, pace: Pace) {
-        self.again.send_replace(pace);
-    }
-
-    /// What becomes of this member's own attempt at the others, once it has its result.
-    pub fn aftermath(&self) -> watch::Receiver<Aftermath> {
-        self.aftermath.clone()
-    }
-
-    /// Whom the worker has [missed](Worker::missed) for [`DESERTION`].
-    pub fn missed(&self) -> watch::Receiver<Vec<Place>> {
-        self.missed.clone()
-    }
-
-    /// The places in the last plan that this member has made. No other can have its result.
-    pub fn roll(&self) -> Vec<Place> {
-        lock(&self.roll).clone()
-    }
-
-    /// Ends the worker without its lingering, because no other member needs it any more.
-    pub fn end(self) {
-        drop(self.without_lingering());
-    }
-
-    /// Has it [end](Self::end) so whenever this is dropped.
-    #[must_use]
-    pub fn without_lingering(mut self) -> Self {
-        self.lingers = false;
-        self
-    }
-
-    /// Says that work since some time may have to be done again without a member. The more that is, the longer a silent one is waited for.
-    pub fn stake(&self, since: Instant) {
-        _ = self.stake.set(since);
-    }
-
-    /// Has the worker tell the coordinators who are calling the roll that what it holds has changed.
-    pub fn refresh(&self) {
-        self.news.notify_one();
-    }
 }
 
 impl Tasks {
@@ -512,166 +350,5 @@ fn outline(envelope: &Envelope) -> String {
         message::Message::Present { .. } => "present".into(),
         message::Message::Plan(_) => "plan".into(),
         _ => "other".into(),
-    }
-}
-
-struct Driver<P: Program> {
-    tasks: Arc<Tasks>,
-    task: Arc<Task>,
-    worker: Worker<P>,
-    /// What has arrived. Senders are heard by turns, so that one's flood keeps no other's note waiting.
-    waiting: Turns<PublicKey, Delivery>,
-    reporter: mpsc::Sender<Report<P::Output>>,
-    chronicle: watch::Sender<Aftermath>,
-    missing: watch::Sender<Vec<Place>>,
-    roll: Arc<Mutex<Vec<Place>>>,
-    stake: Arc<OnceLock<Instant>>,
-    /// On a machine that is not busy.
-    timeout: Duration,
-    /// How much of that is for computing.
-    computing: Duration,
-    gives_way: bool,
-    class: Class,
-    /// Of how many coordinators an attempt was.
-    too_long: usize,
-    timing: Timing,
-    origin: Instant,
-}
-
-impl<P: Program> Driver<P> {
-    async fn run(
-        mut self,
-        mut deliveries: mpsc::UnboundedReceiver<Delivery>,
-        mut orders: watch::Receiver<Pace>,
-        news: &Notify,
-    ) {
-        let (mut due, mut let_go) = (self.origin, None);
-        while let_go.is_none_or(|since| self.timing.is_running(since, LINGER)) {
-            let due_or_end = let_go.map_or(due, |since| due.min(self.timing.deadline(since, LINGER)));
-            let first = tokio::select! {
-                biased;
-                order = orders.changed(), if let_go.is_none() => {
-                    match order {
-                        _ if *orders.borrow() == Pace::Over => return,
-                        Ok(()) if *orders.borrow() == Pace::Behind => self.worker.catch_up(),
-                        Ok(()) => self.worker.again(),
-                        Err(_unwanted) => {
-                            self.worker.rest();
-                            let_go = Some(Instant::now());
-                        }
-                    }
-                    None
-                }
-                () = news.notified() => {
-                    self.worker.refresh();
-                    None
-                }
-                delivery = deliveries.recv() => delivery,
-                () = sleep_until(due_or_end) => None,
-            };
-            let (tasks, gives_way) = (self.tasks.clone(), self.gives_way);
-            let step = move || {
-                let tasks = self.tasks.clone();
-                let stretch = self.timing.stretch();
-                self.worker.set_stretch(stretch);
-                self.worker.set_timeout(tasks.strain.stretch(self.timeout, self.computing));
-                if let Some(since) = self.stake.get() {
-                    let gone = tasks.detector.silent(&self.task.committee);
-                    self.worker.forbear(forbearance(since.elapsed()), gone.iter().collect());
-                }
-                let is_for_job = self.class == Class::Job;
-                let work = || tasks.strain.measure(|| self.work(first, &mut deliveries));
-                let due = if is_for_job { tasks.for_job(work) } else { work() };
-                let due = if stretch > 1.0 { due.min(Instant::now() + TELLING) } else { due };
-                let aftermath = self.worker.aftermath();
-                self.chronicle.send_if_modified(|known| std::mem::replace(known, aftermath) != *known);
-                let missed = self.worker.missed(DESERTION);
-                self.missing.send_if_modified(|known| std::mem::replace(known, missed) != *known);
-                (self, deliveries, due)
-            };
-            (self, deliveries, due) = tasks.threads.compute(gives_way, step).await;
-        }
-    }
-
-    /// Feeds the worker what has arrived, before it looks at its clocks. Returns when to come back.
-    fn work(&mut self, mut first: Option<Delivery>, deliveries: &mut mpsc::UnboundedReceiver<Delivery>) -> Instant {
-        for _ in 0..INBOX {
-            while let Some(delivery) = first.take().or_else(|| deliveries.try_recv().ok()) {
-                self.waiting.push(delivery.sender(), delivery);
-            }
-            if let Some(delivery) = self.waiting.pop() {
-                match delivery {
-                    Delivery::Message { from, envelope, _held } => self.worker.receive(self.elapsed(), &from, envelope),
-                    Delivery::Loss(node, _room) => self.worker.lose(&node),
-                }
-                self.pass_on_events();
-                self.tasks.worked.notify_one();
-                continue;
-            }
-            let now = self.elapsed();
-            let due = self.worker.tick(now);
-            self.pass_on_events();
-            if due > now {
-                return self.origin + due;
-            }
-        }
-        // A flood must not keep the clocks from being read.
-        let due = self.worker.tick(self.elapsed());
-        self.pass_on_events();
-        if self.waiting.is_empty() { self.origin + due } else { self.origin }
-    }
-
-    fn elapsed(&self) -> Duration {
-        self.origin.elapsed()
-    }
-
-    fn pass_on_events(&mut self) {
-        let tasks = &self.tasks;
-        while let Some(event) = self.worker.next_event() {
-            if let Event::Send(_, Envelope { message: message::Message::Plan(plan), from, .. }) = &event
-                && plan.coordinator == *from
-            {
-                *lock(&self.roll) = plan.everybody().collect();
-            }
-            match event {
-                Event::Send(to, envelope) if to == tasks.node.id() => tasks.deliver(to, envelope, Bytes::new()),
-                Event::Send(to, envelope) => tasks.send(&self.task, self.class, &to, envelope),
-                Event::Replaced(attempt) => tasks.node.follower().endpoint().retract(&attempt.0),
-                Event::TooLong(length) => {
-                    tracing::error!(length, "an attempt is given up, since no link carries its messages");
-                    self.too_long += 1;
-                    if self.too_long > self.task.committee.t() {
-                        _ = self.reporter.try_send(Report::TooLong);
-                    }
-                }
-                Event::Verdict(verdict) => tasks.court.accuse(verdict.into()),
-                Event::Done { name, coordinator, output } => {
-                    _ = self.reporter.try_send(Report::Done { name, coordinator, output })
-                }
-                Event::Excused => _ = self.reporter.try_send(Report::Excused),
-                Event::Lacking => _ = self.reporter.try_send(Report::Lacking),
-                Event::Inconclusive => _ = self.reporter.try_send(Report::Inconclusive),
-            }
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// The last order that a worker has when its owner has let go.
-    fn after_dropping(prepare: fn(Running<()>) -> Running<()>) -> Pace {
-        let ((again, orders), (_, reports)) = (watch::channel(Pace::InTurn), mpsc::channel(1));
-        let (aftermath, missed) = (watch::channel(None).1, watch::channel(Vec::new()).1);
-        let (news, roll, stake) = Default::default();
-        drop(prepare(Running { reports, again, news, aftermath, missed, roll, stake, lingers: true }));
-        *orders.borrow()
-    }
-
-    #[test]
-    fn a_worker_that_is_not_to_linger_is_ended_however_it_is_dropped() {
-        assert!(after_dropping(Running::without_lingering) == Pace::Over);
-        assert!(after_dropping(|running| running) == Pace::InTurn);
     }
 }
