@@ -305,7 +305,7 @@ impl<'a> RepairPipeline<'a> {
         patience: Duration,
     ) -> Result<Digest, Setback> {
         let (repairer, slot) = (self.repairer, self.window.enter().await);
-        let awaited = left.get();
+        let (awaited, entered) = (left.get(), Instant::now());
         let (senders, receivers) = self.convene(repair_session, part, senders, awaited).await?;
         left.keep(receivers);
         tracing::debug!(repair_session.to, repair_session.lane, part, ?receivers, "coordinating a part");
@@ -329,7 +329,17 @@ impl<'a> RepairPipeline<'a> {
         {
             return Err(Setback::Withheld);
         }
-        tracing::debug!(repair_session.to, repair_session.lane, part, ?took, ?adopters, "a part has arrived");
+        let (convening, adopting) = (began - entered, began.elapsed() - took);
+        tracing::debug!(
+            repair_session.to,
+            repair_session.lane,
+            part,
+            ?convening,
+            ?took,
+            ?adopting,
+            ?adopters,
+            "a part has arrived"
+        );
         left.keep(adopters);
         Ok(name)
     }

@@ -30,11 +30,29 @@ enum Fault {
     BrokenLink,
     /// A holder answers, and can write nothing. That looks like a liar who takes no part.
     FullDisk,
+    /// Just 2t+1 hold the batches, and two of them lose their link once the first parts have set out.
+    HoldersApart,
+    /// A holder is paused for longer than any wait for it.
+    LongPause,
+    /// Two members lack the batches, and three others vanish as for [`Deaths`](Self::Deaths).
+    DeathsWithRivals,
 }
 
-const FAULTS: [Fault; 8] = {
+const FAULTS: [Fault; 11] = {
     use Fault::*;
-    [EarlyPause, Pause, Restart, Deaths, RestartInRescue, Pauses, BrokenLink, FullDisk]
+    [
+        EarlyPause,
+        Pause,
+        Restart,
+        Deaths,
+        RestartInRescue,
+        Pauses,
+        BrokenLink,
+        FullDisk,
+        HoldersApart,
+        LongPause,
+        DeathsWithRivals,
+    ]
 };
 
 impl Scenario {
@@ -44,14 +62,19 @@ impl Scenario {
             (Self::with_large_batches(seats, trips, 0..0), FAULTS[seed as usize % FAULTS.len()]);
         scenario.liars.extend(liar.map(|kind| (seats - 1, kind)));
         let honest = seats - scenario.liars.len();
-        let lacking = if matches!(fault, Fault::RestartInRescue) { seats / 3 + 1 } else { 1 };
+        let lacking = match fault {
+            Fault::RestartInRescue => seats / 3 + 1,
+            Fault::HoldersApart => seats / 3,
+            Fault::DeathsWithRivals => 2,
+            _ => 1,
+        };
         let lose = || lose_shares(HOLDER + 1..HOLDER + 1 + lacking);
         let (under_way, topped_up) = (Step::AwaitTasks(2), Step::AwaitHolders(0..honest));
         scenario.next(Duration::ZERO, [Step::AwaitHonestHolders].into_iter().chain(home_lines(kbit_s)));
         scenario.next(SECOND * 5, [Step::Phase("calm")].into_iter().chain(lose()));
         scenario.next(Duration::ZERO, [under_way.clone(), topped_up.clone(), Step::Phase("between")]);
 
-        let is_early = matches!(fault, Fault::EarlyPause | Fault::Deaths);
+        let is_early = matches!(fault, Fault::EarlyPause | Fault::Deaths | Fault::DeathsWithRivals);
         scenario.next(SECOND * 10, [Step::Phase("disturbed"), Step::Pause(HOLDER, is_early)]);
         let lasting = match fault {
             Fault::BrokenLink => Some(Step::Sever(HOLDER, HOLDER + 1)),
@@ -59,15 +82,17 @@ impl Scenario {
             _ => None,
         };
         scenario.next(Duration::ZERO, lasting.into_iter().chain(lose()).chain([under_way]));
-        scenario.next(SECOND, [Step::Pause(HOLDER, matches!(fault, Fault::Pause))]);
+        scenario.next(SECOND, [Step::Pause(HOLDER, matches!(fault, Fault::Pause | Fault::LongPause))]);
         match fault {
             Fault::EarlyPause | Fault::BrokenLink | Fault::FullDisk => {}
             Fault::Pause => scenario.next(PAUSE, [Step::Pause(HOLDER, false)]),
+            Fault::LongPause => scenario.next(PAUSE * 3, [Step::Pause(HOLDER, false)]),
+            Fault::HoldersApart => scenario.next(Duration::ZERO, [Step::Sever(HOLDER, seats - 1)]),
             Fault::Restart | Fault::RestartInRescue => {
                 scenario.next(Duration::ZERO, [Step::Kill(HOLDER)]);
                 scenario.next(SECOND, [Step::Start(HOLDER)]);
             }
-            Fault::Deaths => {
+            Fault::Deaths | Fault::DeathsWithRivals => {
                 for (node, wait) in (seats - 3..seats).zip([2, 7, 7]) {
                     scenario.next(SECOND * wait, [Step::Vanish(node)]);
                 }
@@ -80,7 +105,7 @@ impl Scenario {
             }
         }
         let left = match fault {
-            Fault::Deaths => 0..seats - 3,
+            Fault::Deaths | Fault::DeathsWithRivals => 0..seats - 3,
             Fault::FullDisk => HOLDER + 1..honest,
             _ => 0..honest,
         };
