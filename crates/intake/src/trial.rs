@@ -7,7 +7,7 @@
 //! what t+1 say, since one of those is honest, and an upload's name fixes its sharing.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -45,6 +45,12 @@ impl Claims {
         claims.sort_by_key(|&claim| Reverse(claim));
         claims.get(t).copied().unwrap_or(0)
     }
+
+    /// The stretches that t+1 members have come to. Those who believe the (t+1)th claim all stop at one, so it is among these.
+    fn awaited(&self, upload: &Digest, t: usize) -> Vec<u32> {
+        let claims = || self.0.get(upload).into_iter().flat_map(BTreeMap::values).copied();
+        claims().filter(|&stretch| claims().filter(|&claim| claim == stretch).count() > t).collect()
+    }
 }
 
 /// Tests the pool's large uploads, one after another. It never ends.
@@ -54,9 +60,10 @@ pub(super) async fn test_large_uploads(desk: Arc<Desk>, tasks: Arc<Tasks>) {
     loop {
         follow_pool(&desk, &mut trials);
         for (name, trial) in &mut trials {
-            let vouched = claims.borrow().vouched(name, desk.seat.committee.t());
+            let t = desk.seat.committee.t();
+            let (vouched, awaited) = (claims.borrow().vouched(name, t), claims.borrow().awaited(name, t));
             trial.advance(&desk, vouched);
-            trial.stand_by(&desk, &tasks);
+            trial.stand_by(&desk, &tasks, awaited);
         }
         // All members see the same progress, so they come to work on the same one.
         let waiting = trials.values_mut().filter(|trial| trial.may_go_on());
@@ -148,14 +155,15 @@ impl Trial {
         }
     }
 
-    /// Joins tests of the next stretch, and of the last for those who lack its verdict. Nobody can be further behind, since
-    /// t+1 honest members had come to any stretch that has passed.
-    fn stand_by(&mut self, desk: &Desk, tasks: &Arc<Tasks>) {
+    /// Joins tests of the next stretch, of the last for those who lack its verdict, and of earlier ones that are `awaited`.
+    /// Restarts can leave too few who remember that those have passed, and too few others to test them alone.
+    fn stand_by(&mut self, desk: &Desk, tasks: &Arc<Tasks>, awaited: Vec<u32>) {
         if !desk.pool.borrow().is_held(&self.upload.papers.manifest, Instant::now()) {
             (self.workers, self.coordinating) = Default::default();
             return;
         }
-        let (seat, open) = (&desk.seat, self.passed.saturating_sub(1)..self.stretches.min(self.passed + 1));
+        let (seat, end) = (&desk.seat, self.stretches.min(self.passed + 1));
+        let open = BTreeSet::from_iter((self.passed.saturating_sub(1)..end).chain(awaited).filter(|&it| it < end));
         self.workers.retain(|stretch, _| open.contains(stretch));
         for stretch in open {
             self.workers.entry(stretch).or_insert_with(|| {
@@ -224,5 +232,15 @@ mod tests {
         let said = [(0, 99), (1, 99), (1, 98), (2, 3), (3, 4), (4, 4), (0, 0), (1, 0), (2, 4)];
         assert_eq!(said.map(|(seat, stretches)| claim(seat, upload, stretches)), [0, 0, 0, 3, 4, 4, 4, 3, 4]);
         assert_eq!([0, 1, 2].map(|seat| claim(seat, unknown, 1)), [0; 3]);
+    }
+
+    #[test]
+    fn t_liars_can_neither_have_a_stretch_tested_again_nor_hide_the_one_that_others_wait_at() {
+        let upload = Digest([1; 32]);
+        let awaited = |said: [u32; 7]| {
+            BTreeSet::from_iter(Claims([(upload, (0..).zip(said).collect())].into()).awaited(&upload, 2))
+        };
+        assert_eq!(awaited([0, 0, 9, 9, 9, 9, 9]), [9].into());
+        assert_eq!(awaited([0, 99, 9, 9, 2, 2, 2]), [2].into());
     }
 }
