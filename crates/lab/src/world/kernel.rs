@@ -17,6 +17,7 @@ use ledgerline_sharing::{Prg, Seed};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::oneshot;
 
+use super::ailment::Case;
 use super::disk::Disk;
 use super::failures::Failure;
 use super::links::{self, Line, Meter, Port};
@@ -57,6 +58,8 @@ pub struct Machine {
     pub life: u32,
     /// Its process is frozen, while its operating system goes on.
     pub is_paused: bool,
+    /// What slows it.
+    pub(super) case: Option<Case>,
     /// How far its time of day is ahead.
     pub clock_lead: Duration,
     /// No file but a key's can be synced on its disk.

@@ -4,6 +4,7 @@
 //! the clients' record, and gives a [`Report`]. A process can run only one, and must be `ledgerline-lab`, which puts
 //! [`system`] beneath the standard library. See `docs/contributing/simulator.md`.
 
+mod ailment;
 mod clients;
 mod command;
 pub(crate) mod committee;

@@ -138,7 +138,7 @@ impl Scenario {
     }
 
     /// Takes some steps so long after the last.
-    fn next(&mut self, wait: Duration, steps: impl IntoIterator<Item = Step>) {
+    pub(super) fn next(&mut self, wait: Duration, steps: impl IntoIterator<Item = Step>) {
         self.at(self.steps.last().map_or(wait, |last| last.0 + wait), steps);
     }
 }

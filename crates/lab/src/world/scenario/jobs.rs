@@ -14,7 +14,7 @@ impl Scenario {
     }
 
     /// All nodes are on the council, and their lines are narrowed once every member holds the trips.
-    fn stocked(seats: usize, nodes: usize, epoch: Duration, trips: usize, kbit_s: u64) -> Self {
+    pub(super) fn stocked(seats: usize, nodes: usize, epoch: Duration, trips: usize, kbit_s: u64) -> Self {
         let mut scenario = Self { council: nodes, ..Self::calm(seats, vec![(HOME_LINE.0, WIDE_LINE.1); nodes], epoch) };
         scenario.load(trips / 20, 20);
         scenario.at(Duration::ZERO, [Step::AwaitHonestHolders, Step::NarrowNodes(kbit_s)]);
