@@ -1,6 +1,8 @@
 //! One committee with a host for each seat. It is driven only through commands, so the program may be of any release.
 
 use std::ffi::OsString;
+use std::fs;
+use std::ops::Range;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
@@ -22,9 +24,12 @@ const POLL: Duration = Duration::from_millis(500);
 pub struct Committee<'a> {
     pub network: Network,
     hosts: &'a Hosts,
+    /// Whether new nodes stay out of the council.
+    pub is_council_apart: bool,
 }
 
 /// A repair or a handoff.
+#[derive(serde::Serialize)]
 pub struct Move {
     pub until_draw: Cost,
     /// From then until every seat holds everything, and the old committee is released.
@@ -52,7 +57,7 @@ impl<'a> Committee<'a> {
 
     /// Starts the nodes of a network that has been founded.
     pub fn start(hosts: &'a Hosts, network: Network) -> anyhow::Result<Self> {
-        let committee = Self { network, hosts };
+        let committee = Self { network, hosts, is_council_apart: false };
         committee.on_each(|host| committee.local(host, "start", &[]))?;
         Ok(committee)
     }
@@ -73,7 +78,7 @@ impl<'a> Committee<'a> {
 
     /// Starts a new node on each of so many last hosts, and waits for quiet. Returns those hosts' members.
     pub fn add_spares(&self, count: usize, pause: Duration) -> anyhow::Result<Vec<Value>> {
-        let add = |host| self.member(host).and_then(|member| self.local(host, "add", &["1"]).map(|_| member));
+        let add = |host| self.member(host).and_then(|member| self.add(host).map(|()| member));
         let members = (0..self.hosts.members()).rev().take(count).map(add).collect();
         self.meter()?.until_quiet(pause);
         members
@@ -123,12 +128,17 @@ impl<'a> Committee<'a> {
 
     /// Has every member leave, for a new node on its host. So each link serves an old seat and a new one, as at an epoch.
     pub fn replace_all(&self, pause: Duration) -> anyhow::Result<Move> {
-        let leavers = self.on_each(|host| self.member(host))?;
-        self.on_each(|host| self.local(host, "add", &["1"]))?;
+        self.replace(0..self.hosts.members(), pause)
+    }
+
+    /// The same for the members of some hosts.
+    pub fn replace(&self, hosts: Range<usize>, pause: Duration) -> anyhow::Result<Move> {
+        let leavers = on(hosts.clone(), |host| self.member(host))?;
+        on(hosts.clone(), |host| self.add(host))?;
         let timeout = format!("--timeout={}s", PATIENCE.as_secs());
-        let leave =
-            |host: usize| self.local(host, "leave", &[&leavers[host]["index"].to_string(), "--shares-only", &timeout]);
-        self.watch_move(pause, &leavers, || self.on_each(leave).map(drop))
+        let index = |host: usize| leavers[host - hosts.start]["index"].to_string();
+        let leave = |host| self.local(host, "leave", &[&index(host), "--shares-only", &timeout]);
+        self.watch_move(pause, &leavers, || on(hosts.clone(), leave).map(drop))
     }
 
     /// Waits for the epoch to end.
@@ -175,7 +185,8 @@ impl<'a> Committee<'a> {
         })
     }
 
-    fn until(&self, mut is_done: impl FnMut(&Value) -> anyhow::Result<bool>) -> anyhow::Result<Value> {
+    /// Waits until what `status` says of the partition will do, and returns that.
+    pub fn until(&self, mut is_done: impl FnMut(&Value) -> anyhow::Result<bool>) -> anyhow::Result<Value> {
         let began = Instant::now();
         loop {
             let partition = self.partition()?;
@@ -185,6 +196,27 @@ impl<'a> Committee<'a> {
             ensure!(began.elapsed() < PATIENCE, "gave up waiting for the partition: {partition}");
             std::thread::sleep(POLL);
         }
+    }
+
+    /// The process of a host's member.
+    pub fn process(&self, host: usize) -> anyhow::Result<Pid> {
+        process(&self.member(host)?)
+    }
+
+    /// The size of a member's shares, with all that is derived from them. It is the least of any, since some keep old sharings too.
+    pub fn seat_bytes(&self) -> anyhow::Result<u64> {
+        let size = |host| {
+            let data = PathBuf::from(self.member(host)?["data"].as_str().context("a node has no folder")?);
+            let seats = fs::read_dir(data.join("seats"))?.flatten();
+            // Files come and go as they are merged.
+            let files = seats.flat_map(|seat| fs::read_dir(seat.path().join("shares"))).flatten().flatten();
+            Ok(files.flat_map(|file| file.metadata()).map(|it| it.len()).sum())
+        };
+        self.on_each(size)?.into_iter().min().context("there is no member")
+    }
+
+    fn add(&self, host: usize) -> anyhow::Result<()> {
+        self.local(host, "add", if self.is_council_apart { &["1", "--no-council"] } else { &["1"] }).map(drop)
     }
 
     /// A host's newest node, which has its seat.
@@ -204,17 +236,30 @@ impl<'a> Committee<'a> {
     }
 
     fn on_each<T: Send>(&self, work: impl Fn(usize) -> anyhow::Result<T> + Sync) -> anyhow::Result<Vec<T>> {
-        let work = &work;
-        std::thread::scope(|scope| {
-            let threads = Vec::from_iter((0..self.hosts.members()).map(|host| scope.spawn(move || work(host))));
-            threads.into_iter().map(|thread| thread.join().expect("running a command does not panic")).collect()
-        })
+        on(0..self.hosts.members(), work)
     }
 }
 
+/// What the mean member sends in a transfer among so many seats, for each byte that it stores.
+pub fn sent_in_a_transfer(seats: usize) -> f64 {
+    let t = (seats / 3) as f64;
+    (t + 1.0 + (2.0 * t + 1.0) * 2.0 * t / (t + 1.0)) / seats as f64
+}
+
+fn on<T: Send>(hosts: Range<usize>, work: impl Fn(usize) -> anyhow::Result<T> + Sync) -> anyhow::Result<Vec<T>> {
+    let work = &work;
+    std::thread::scope(|scope| {
+        let threads = Vec::from_iter(hosts.map(|host| scope.spawn(move || work(host))));
+        threads.into_iter().map(|thread| thread.join().expect("running a command does not panic")).collect()
+    })
+}
+
+fn process(node: &Value) -> anyhow::Result<Pid> {
+    node["pid"].as_i64().and_then(|pid| Pid::from_raw(pid as i32)).context("a member is not running")
+}
+
 fn kill(node: &Value) -> anyhow::Result<()> {
-    let pid = node["pid"].as_i64().and_then(|pid| Pid::from_raw(pid as i32)).context("a member is not running")?;
-    Ok(kill_process(pid, Signal::KILL)?)
+    Ok(kill_process(process(node)?, Signal::KILL)?)
 }
 
 fn is_whole(partition: &Value) -> bool {

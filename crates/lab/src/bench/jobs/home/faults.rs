@@ -76,7 +76,7 @@ impl Run<'_> {
     }
 
     /// Those of all runs, at the usual delay.
-    fn questions(&mut self) -> Vec<Asked> {
+    pub(super) fn questions(&mut self) -> Vec<Asked> {
         self.set_delay(0);
         let of_turn = |turn| Vec::from_iter(self.options.only.iter().map(|&kind| self.question(kind, turn)));
         (0..self.options.runs.get()).flat_map(of_turn).collect()

@@ -8,7 +8,7 @@ use serde::Serialize;
 use super::archiving::Pace;
 use super::meter::Cost;
 use super::traffic::Waits;
-use super::{Options, bytes_a_second};
+use super::{Options, bytes_a_second, hard};
 use crate::bench::jobs::report::Spread;
 
 /// One thing, measured once.
@@ -35,6 +35,7 @@ pub struct Findings {
     pub(super) samples: Vec<Sample>,
     /// Of the clients in a burst, a busy repair or a little day.
     pub(super) waits: BTreeMap<&'static str, Waits>,
+    pub(super) hard: Option<hard::Findings>,
 }
 
 /// The medians of one thing's samples at the first delay. Bytes and CPU are the mean member's.
@@ -103,6 +104,12 @@ impl fmt::Display for Findings {
         }
         writeln!(f, "Links of {mbit} Mbit/s{slow}, a round trip of {round_trip} ms and a queue of {queue} ms.")?;
         writeln!(f, "Packets came {:.1} ms late on average. Every answer was checked.", self.lateness_ms)?;
+        self.hard.iter().try_for_each(|hard| write!(f, "\n{hard}"))?;
+        if self.lines.is_empty() {
+            return Ok(());
+        } else if self.hard.is_some() {
+            writeln!(f, "\n")?;
+        }
         writeln!(f, "Bytes and CPU are the mean member's in the median run. Memory is the most that any node held.\n")?;
         write!(f, "{:24}  runs   wait, s  round trips   MB sent  % of link    CPU, s  memory, MB  MB after", "")?;
         self.lines.iter().try_for_each(|line| write!(f, "\n{line}"))?;

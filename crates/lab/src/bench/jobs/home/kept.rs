@@ -18,11 +18,11 @@ pub struct Kept {
 
 impl Kept {
     pub fn new(folder: &Path, options: &Options) -> anyhow::Result<Self> {
-        let Options { committee, rows, cities, seed, measure, charter, .. } = options;
+        let Options { committee, rows, cities, seed, measure, charter, hard, .. } = options;
         fs::create_dir_all(folder).with_context(|| format!("cannot make {}", folder.display()))?;
         let seed = seed.context("--keep needs --seed")?;
-        let options =
-            format!("--committee {committee} --rows {rows} --cities {cities} --seed {seed} {}", charter.join(" "));
+        let (hard, charter) = (if *hard { "--hard " } else { "" }, charter.join(" "));
+        let options = format!("{hard}--committee {committee} --rows {rows} --cities {cities} --seed {seed} {charter}");
         let kept = Self { folder: folder.into(), options: options.trim().into() };
         if measure.iter().all(|part| matches!(part, Part::Status | Part::Receipt | Part::Jobs)) {
             return Ok(kept);

@@ -10,6 +10,7 @@ mod drivers;
 pub mod endpoints;
 mod faults;
 mod findings;
+mod hard;
 pub(super) mod hosts;
 mod kept;
 pub(super) mod links;
@@ -20,6 +21,7 @@ use std::collections::BTreeMap;
 use std::mem::take;
 use std::num::NonZero;
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
@@ -46,6 +48,8 @@ use super::questions::{Asked, Kind};
 
 /// The reference's table of medians and regressions.
 const MAIN_JOBS: &str = "median,trimmed-median,windowed-median,percentile99,totals,regression,dated-regression";
+/// Those that were timed at full size. The short ones come twice, since one pause weighs more on them.
+const HARD_JOBS: &str = "median,regression,driver-median,median,regression,windowed-median";
 /// The most trips in the upload whose receipt is timed. Half of the drivers have no more.
 const UPLOAD: u64 = 12;
 /// How long the nodes may take to fall idle before anything is measured, even if `--pause` is shorter.
@@ -61,8 +65,13 @@ pub struct Options {
     // target: at small sizes round trips hide the cost of bytes. See journal/home-links.md.
     #[arg(long, conflicts_with_all = ["committee", "rows", "cities"])]
     reference: bool,
+    /// Stand for the full size: 22 members that are not the council, a summary and running figures, slow members and storms
+    // Off by default, since it takes about a quarter of an hour and 26 idle cores. Use it after a change to whom members wait
+    // for, or to repairs: an idle committee hides both. See journal/hard-bench.md.
+    #[arg(long, conflicts_with_all = ["reference", "epoch"])]
+    hard: bool,
     /// The committee size
-    #[arg(long, default_value_t = 7, default_value_if("reference", "true", "22"))]
+    #[arg(long, default_value_t = 7, default_value_ifs([("reference", "true", "22"), ("hard", "true", "22")]))]
     committee: u8,
     /// How many trips to load first
     #[arg(long, default_value_t = 100_000, default_value_if("reference", "true", "1250000"))]
@@ -83,11 +92,24 @@ pub struct Options {
     #[arg(long, value_name = "MS", default_value_t = 100)]
     queue: u16,
     /// Measure everything again with a round trip that is this much longer, to count round trips; 0 does not
-    #[arg(long, value_name = "MS", default_value_t = 100)]
+    #[arg(long, value_name = "MS", default_value_t = 100, default_value_if("hard", "true", "0"))]
     extra_delay: u16,
     /// What to measure
     #[arg(long, value_enum, value_delimiter = ',', default_value = "status,receipt,jobs,repair,handoff")]
+    #[arg(default_value_if("hard", "true", "slow,slow-handoff,storm"))]
     measure: Vec<Part>,
+    /// How many members lose a third of their time, and pause for 1 to 4 s about four times a minute
+    #[arg(long, value_name = "COUNT", default_value_t = 2)]
+    slow_members: usize,
+    /// How many members each storm kills
+    #[arg(long, value_name = "COUNT", value_delimiter = ',', default_value = "3,5,8")]
+    storm: Vec<usize>,
+    /// Free the links if a storm is not mended in so many seconds
+    #[arg(long, value_name = "SECONDS", default_value_t = 900)]
+    patience: u64,
+    /// Copy the nodes' logs to this folder, after the jobs beside slow members and after each storm
+    #[arg(long, value_name = "DIR")]
+    logs: Option<PathBuf>,
     /// In a busy repair, the seconds from the start of one job to that of the next. In a little day, their mean
     #[arg(long, value_name = "SECONDS", default_value_t = 120)]
     job_every: u64,
@@ -101,7 +123,7 @@ pub struct Options {
     #[arg(long, default_value_t = 60)]
     burst: u64,
     /// Only these kinds of job
-    #[arg(long, value_enum, value_delimiter = ',', default_value = MAIN_JOBS)]
+    #[arg(long, value_enum, value_delimiter = ',', default_value = MAIN_JOBS, default_value_if("hard", "true", HARD_JOBS))]
     only: Vec<Kind>,
     /// Have the committee store the derived columns, running figures and summary that those jobs read, before the links are capped
     // Off by default, since one set of ratios takes each core minutes at the reference. Turn it on to time what every job but a
@@ -109,7 +131,7 @@ pub struct Options {
     #[arg(long)]
     derive: bool,
     /// How many times, at each delay. A repair and a handoff are measured once at each
-    #[arg(long, default_value = "3")]
+    #[arg(long, default_value = "3", default_value_if("hard", "true", "1"))]
     runs: NonZero<u64>,
     /// The most seconds to wait for the nodes to fall idle after each thing. What they use then is reported apart
     #[arg(long, default_value_t = 120)]
@@ -152,6 +174,12 @@ enum Part {
     Loss,
     /// Each job with t members who stall
     Stallers,
+    /// Each job beside uploads, in the calm and then with slow members
+    Slow,
+    /// The same, with one handoff after another too
+    SlowHandoff,
+    /// Members killed at once, under uploads and unbroken jobs
+    Storm,
 }
 
 fn bytes_a_second(mbit: NonZero<u32>) -> f64 {
@@ -175,11 +203,16 @@ impl Options {
             None => Network::empty(self.program.clone())?,
         };
         let is_new = loaded.is_none();
-        let committee = if is_new {
-            Committee::up(&hosts, hosts.members(), network, &schema, (epoch, &self.charter))?
+        let mut committee = if is_new {
+            Committee::up(&hosts, hosts.members(), network, &schema, (epoch, &self.terms()))?
         } else {
             Committee::start(&hosts, network)?
         };
+        // At full size few members are councillors. So the founders keep the log, and give their seats to others.
+        committee.is_council_apart = self.hard;
+        if self.hard && is_new {
+            committee.replace_all(Duration::ZERO)?;
+        }
         let mut run = Run {
             options: self,
             hosts: &hosts,
@@ -192,11 +225,12 @@ impl Options {
             round_trip_ms: 0,
             samples: Vec::new(),
             waits: BTreeMap::new(),
+            stretches: 0.into(),
         };
         let first_epoch = run.committee.status()?["epoch"].take();
         let loading = is_new.then(|| run.load()).transpose()?;
         run.committee.until_whole()?;
-        if self.derive {
+        if self.derive || (self.hard && is_new) {
             run.derive()?;
         }
         let settling = run.committee.meter()?.until_quiet(run.pause.max(FIRST_PAUSE));
@@ -237,6 +271,7 @@ impl Options {
         if self.measure.contains(&Part::Stallers) {
             run.stallers()?;
         }
+        let hard = run.hard_parts()?;
         Ok(Findings {
             options: Self { seed: Some(seed), ..self.clone() },
             core_a_node: hosts.cores.is_some(),
@@ -246,7 +281,15 @@ impl Options {
             lines: Line::all(self, &run.samples),
             samples: run.samples,
             waits: run.waits,
+            hard,
         })
+    }
+
+    /// Further options of `trial write`. A partition has a summary only once it has a quarter of its bound.
+    fn terms(&self) -> Vec<String> {
+        let is_chosen = self.charter.iter().any(|option| option.starts_with("--partition-rows"));
+        let bound = (self.hard && !is_chosen).then(|| format!("--partition-rows={}", 3 * self.rows));
+        self.charter.iter().cloned().chain(bound).collect()
     }
 }
 
@@ -262,6 +305,8 @@ struct Run<'a> {
     round_trip_ms: u32,
     samples: Vec<Sample>,
     waits: BTreeMap<&'static str, Waits>,
+    /// How many stretches of traffic have begun.
+    stretches: AtomicU64,
 }
 
 impl Run<'_> {
@@ -269,8 +314,8 @@ impl Run<'_> {
         eprintln!("Loading {} trips...", self.options.rows);
         let meter = self.committee.meter()?;
         let drivers = drivers(&self.schema, self.options.rows, self.seed);
-        // An object ends with a batch, and one load makes few.
-        let loads = if self.options.measure.contains(&Part::Archive) { 24 } else { 1 };
+        // An object or a row group ends with a batch, and one load makes few.
+        let loads = if self.options.hard || self.options.measure.contains(&Part::Archive) { 24 } else { 1 };
         let mut pieces = drivers.chunks(drivers.len().div_ceil(loads));
         let load = |piece: &[_]| self.pool.contribute(&self.committee.network, piece.to_vec()).map(drop);
         let ((), cost) = meter.watch(|| pieces.try_for_each(load))?;
@@ -337,9 +382,7 @@ impl Run<'_> {
         }
         for kind in only.iter().filter(|_| measure.contains(&Part::Jobs)) {
             let mut asked = self.question(*kind, turn);
-            let explained =
-                self.committee.network.run(asked.arguments.iter().map(|it| &it[..]).chain(["--explain"]))?;
-            let estimate = explained.last().and_then(|line| line["wait_seconds"].as_f64());
+            let estimate = self.explain(&asked)?["wait_seconds"].as_f64();
             eprintln!("{kind}: --explain says {:.1} s", estimate.unwrap_or(f64::NAN));
             asked.arguments.push("--timeout=24h".into());
             let ((done, _), cost) = meter.watch(|| answer(&self.committee.network, &asked.arguments))?;
@@ -352,10 +395,18 @@ impl Run<'_> {
 
     /// Prints where the time of a job that is `done` went, if the program logs that.
     fn show_phases(&self, done: &Value) -> anyhow::Result<()> {
-        let logs = Vec::from_iter(self.committee.network.folders()?.iter().map(|it| it.data().join("node.log")));
-        let tables = Table::read(&logs, done["job"].as_str().context("an answer names no job")?)?;
+        let tables = Table::read(&self.logs()?, done["job"].as_str().context("an answer names no job")?)?;
         tables.iter().for_each(|table| eprintln!("{table}"));
         Ok(())
+    }
+
+    fn logs(&self) -> anyhow::Result<Vec<PathBuf>> {
+        Ok(self.committee.network.folders()?.iter().map(|it| it.data().join("node.log")).collect())
+    }
+
+    fn explain(&self, asked: &Asked) -> anyhow::Result<Value> {
+        let arguments = asked.arguments.iter().map(|it| &it[..]).chain(["--explain"]);
+        Ok(self.committee.network.run(arguments)?.pop().unwrap_or_default())
     }
 
     fn question(&self, kind: Kind, turn: u64) -> Asked {
@@ -376,7 +427,7 @@ impl Run<'_> {
 
     /// Clients whose drivers are new.
     fn traffic(&self) -> Traffic<'_> {
-        let seed = self.seed + ((1 + self.samples.len() as u64) << 20);
+        let seed = self.seed + ((1 + self.stretches.fetch_add(1, Relaxed)) << 20);
         Traffic { network: &self.committee.network, schema: &self.schema, kinds: &self.options.only, seed }
     }
 

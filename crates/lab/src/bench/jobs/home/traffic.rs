@@ -43,7 +43,7 @@ pub struct Waits {
 }
 
 /// A job, its answer, and the seconds that it took.
-type Answered = (Asked, Value, f64);
+pub type Answered = (Asked, Value, f64);
 
 impl Traffic<'_> {
     /// Does something beside uploads and jobs. A job begins a `period` after the last, or else when that ends.
@@ -53,13 +53,28 @@ impl Traffic<'_> {
         period: Duration,
         work: impl FnOnce() -> anyhow::Result<T>,
     ) -> anyhow::Result<(T, Waits)> {
+        self.beside_analysts(pool, &[self.kinds], period, work)
+    }
+
+    /// The same with an analyst for each list of kinds.
+    pub fn beside_analysts<T>(
+        &self,
+        pool: &mut Pool,
+        lists: &[&[Kind]],
+        period: Duration,
+        work: impl FnOnce() -> anyhow::Result<T>,
+    ) -> anyhow::Result<(T, Waits)> {
         self.beside_uploads(pool, || {
             thread::scope(|scope| {
-                let (working, ended) = channel();
-                let analyst = scope.spawn(move || ticks(ended, || period).map(|number| self.ask(number)).collect());
+                let start = |&kinds| {
+                    let ((working, ended), analyst) = (channel(), Traffic { kinds, ..*self });
+                    (working, scope.spawn(move || ticks(ended, || period).map(|number| analyst.ask(number)).collect()))
+                };
+                let (working, analysts): (Vec<_>, Vec<_>) = lists.iter().filter(|it| !it.is_empty()).map(start).unzip();
                 let done = work();
                 drop(working);
-                Ok((done?, join(analyst)?))
+                let answers: anyhow::Result<Vec<Vec<_>>> = analysts.into_iter().map(join).collect();
+                Ok((done?, answers?.into_iter().flatten().collect()))
             })
         })
     }
@@ -97,7 +112,8 @@ impl Traffic<'_> {
         Ok(self.beside_uploads(pool, ask_all)?.1)
     }
 
-    fn beside_uploads<T>(
+    /// Does something beside uploads, and checks the answers that it returns.
+    pub fn beside_uploads<T>(
         &self,
         pool: &mut Pool,
         work: impl FnOnce() -> anyhow::Result<(T, Vec<Answered>)>,
@@ -119,7 +135,10 @@ impl Traffic<'_> {
 
     fn ask(&self, number: u64) -> anyhow::Result<Answered> {
         let kind = self.kinds[number as usize % self.kinds.len()];
-        let mut asked = kind.ask(self.schema, &mut Prg::new(&Seed([0; 32]).derive(&(self.seed + number))));
+        self.answer(kind.ask(self.schema, &mut Prg::new(&Seed([0; 32]).derive(&(self.seed + number)))))
+    }
+
+    pub fn answer(&self, mut asked: Asked) -> anyhow::Result<Answered> {
         asked.arguments.push("--timeout=24h".into());
         let (done, usage) = answer(self.network, &asked.arguments)?;
         Ok((asked, done, usage.seconds))
@@ -168,6 +187,6 @@ fn ticks(ended: Receiver<()>, mut gaps: impl FnMut() -> Duration) -> impl Iterat
     })
 }
 
-fn join<T>(thread: ScopedJoinHandle<'_, anyhow::Result<T>>) -> anyhow::Result<T> {
+pub fn join<T>(thread: ScopedJoinHandle<'_, anyhow::Result<T>>) -> anyhow::Result<T> {
     thread.join().expect("running commands does not panic")
 }

@@ -24,7 +24,7 @@ use tokio::runtime::Runtime;
 
 pub use self::findings::Findings;
 use super::crowd::Crowd;
-use super::home::committee::Committee;
+use super::home::committee::{Committee, sent_in_a_transfer};
 use super::home::hosts::{self, Hosts};
 use super::home::links::Link;
 use super::network::{Loss, Network, Usage};
@@ -267,8 +267,7 @@ impl Options {
 fn seconds_on_the_link(partition: &Partition, format: &Format) -> f64 {
     let [row, header] = [format.trips().stored_width(), format.headers().stored_width()].map(|width| width as u64 + 1);
     let stored = 8 * (partition.extent.rows * row + partition.extent.uploads * header);
-    let (t, n) = (partition.committee.t() as f64, partition.committee.n() as f64);
-    stored as f64 * (t + 1.0 + (2.0 * t + 1.0) * 2.0 * t / (t + 1.0)) / n / USUAL_RATE as f64
+    stored as f64 * sent_in_a_transfer(partition.committee.n()) / USUAL_RATE as f64
 }
 
 /// What the nodes used.
