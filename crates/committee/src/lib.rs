@@ -47,8 +47,8 @@ pub use fold::{Recipe, Terms};
 pub use keys::{EpochKey, EpochSecret, EpochSignature, Keys, PublicKey, Signature, SigningKey};
 pub use parties::{Committee, Member};
 pub use protocol::{
-    Borrower, Fallback, Lender, SealKey, SealedTable, WORTH_KINGS, rescue, rescue_through_kings, transfer,
-    transfer_by_dealing, transfer_memory, transfer_through_kings,
+    Borrower, Fallback, FallbackCause, Lender, SealKey, SealedTable, WORTH_KINGS, rescue, rescue_through_kings,
+    transfer, transfer_by_dealing, transfer_memory, transfer_through_kings,
 };
 pub use rules::{Feature, Rules};
 pub use scheduler::{Grant, Scheduler, budget};

@@ -118,4 +118,6 @@ pub enum Word {
     Rejected(Protest),
     /// "Somebody's transcript differs from mine, and these headers made mine."
     Differs(Vec<Signed>),
+    /// To everybody in a crew-only attempt: "The shares that I was given disagree", or from a follower, "I was not dealt the result."
+    Dispute,
 }

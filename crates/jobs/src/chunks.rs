@@ -49,8 +49,7 @@ pub(super) struct SumChunk {
     pub(crate) masks: Allotment,
     pub(crate) excuses: Arc<Excuses>,
     pub(crate) crews: Arc<Crews>,
-    /// It [takes the place](Crews::own_fallback) of the job's, once that is taken.
-    pub(crate) own_fallback: Option<Fallback>,
+    pub(crate) fallback: Fallback,
     pub(crate) spill_store: Arc<SpillStore>,
     pub(crate) memory: usize,
     /// The same, if it lacks what the round before left.
@@ -215,8 +214,7 @@ impl Program for SumChunk {
     fn fallback(&self) -> Option<&Fallback> {
         let is_plain = self.cut.portion == Portion::Whole
             && matches!(self.cut.term, Term::Added | Term::Tested(_) | Term::Figures { .. } | Term::Recent { .. });
-        let own = self.own_fallback.as_ref().filter(|_| self.crews.fallback.is_taken());
-        Some(own.unwrap_or(&self.crews.fallback)).filter(|_| is_plain && self.round.suits_crew_only())
+        Some(&self.fallback).filter(|_| is_plain && self.round.suits_crew_only())
     }
 
     /// The crew of the round before goes on from what it has kept, if the coordinator was one of it.
@@ -248,7 +246,6 @@ impl Program for SumChunk {
     }
 
     async fn run(&self, cx: &mut Context) -> Result<Self::Output, Halt> {
-        self.crews.note_keepers(cx, &self.round, self.rank);
         if cx.is_idle() {
             self.masks.discard(cx.inputs());
             return Ok(self.stow(self.crews.follow(cx, &self.round, &self.cut.runs).await?));
@@ -280,8 +277,11 @@ impl Program for SumChunk {
             }
             _ => return Err(Halt::Abstained),
         };
-        let members = cx.members().len();
-        tracing::debug!(batches = ?self.cut.batches, members, resumes, "summing a chunk");
+        let (rank, members) = (self.rank, cx.members());
+        tracing::debug!(rank, batches = ?self.cut.batches, ?members, resumes, "summing a chunk");
+        if let Some(cause) = self.fallback.cause().filter(|_| !cx.is_crew_only()) {
+            tracing::info!(rank, ?cause, "summing a chunk that has fallen back");
+        }
         let figures = match (&self.cut.term, before.as_ref().and_then(|it| it.columns())) {
             (Term::Changed { change, .. }, Some(kept)) => Some((change, kept.clone())),
             (Term::Changed { change, is_before, .. }, None) => {

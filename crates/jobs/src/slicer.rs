@@ -101,7 +101,7 @@ impl Program for DeriveSlice {
     }
 
     fn fallback(&self) -> Option<&Fallback> {
-        Some(&self.chunk.crews.fallback).filter(|_| self.chunk.cut.unpacking.is_none())
+        Some(&self.chunk.fallback).filter(|_| self.chunk.cut.unpacking.is_none())
     }
 
     fn choose_for_crew(&self, offers: &[&[Input]], quorum: usize) -> Option<Vec<Input>> {

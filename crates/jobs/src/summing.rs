@@ -84,7 +84,7 @@ impl Summing {
             let before = if round.resumes() { before } else { Slot::new() };
             let rank = first_rank + index as u64;
             SumChunk {
-                own_fallback: post.crews.own_fallback(rank).filter(|_| !before.is_empty()),
+                fallback: post.crews.fallback(rank),
                 restored: rows.restoration.as_ref().and_then(|it| Restored::new(it, &needs, &cut)),
                 seat,
                 round,
@@ -138,7 +138,7 @@ impl Summing {
             self.post.stopwatch.end(round, Phase::Sum);
             let (partition, took, gaps) = (self.post.partition.0, began.elapsed(), self.sums.gaps().len());
             let slices: usize = self.chunks.iter().map(|chunk| chunk.slices.offers().count()).sum();
-            let fell_back = self.post.crews.fallback.is_taken();
+            let fell_back = self.post.crews.fallen();
             tracing::info!(?job, round, partition, ?took, gaps, slices, fell_back, "summed a round");
             tokio::join!(self.send(&tree, &children), self.mend(), self.repeat(&again, &children))
         };
@@ -194,10 +194,9 @@ impl Summing {
 
     /// Goes through the pieces of its archived rows. A member is in only so many of their crews.
     async fn restore(&self) {
-        let Post { work, committee, crews, .. } = &*self.post;
-        let members = || if crews.fallback.is_taken() { committee.quorum() } else { committee.n() };
+        let Post { work, committee, .. } = &*self.post;
         let is_summed = |index| self.sums.has(index) || self.sums.chunks[index].is_excused();
-        restoring::make(&self.chunks, || work.window() * members() / committee.quorum(), is_summed).await
+        restoring::make(&self.chunks, || work.window() * committee.n() / committee.quorum(), is_summed).await
     }
 
     /// Goes through the chunks in order, as many at once as fit in this job's part of the window.

@@ -3,6 +3,7 @@
 //! A step ends when every speaker has been heard, or, in an opening, when 2t+1 shares agree. Only notes that were signed
 //! under this member's own transcript count. Finished steps are kept, to check latecomers and to help those who fell behind.
 
+mod dispute;
 mod follower;
 mod opening;
 mod step;
@@ -22,7 +23,7 @@ use self::step::Step;
 use crate::exchange::{Objection, Reply, Request, Round, Setting, Slot, Speech};
 use crate::message::{Message, Word};
 use crate::note::{Header, Note, Purpose, Signed, dealing_context};
-use crate::{Context, Evidence, Halt, Moment, Place, Program, Task, Verdict};
+use crate::{Context, Evidence, FallbackCause, Halt, Moment, Place, Program, Task, Verdict};
 
 /// The result's name, and the result.
 type Ending<O> = Result<(Digest, O), Halt>;
@@ -32,13 +33,15 @@ pub(crate) struct Effects<O> {
     pub sends: Vec<(Place, Message)>,
     pub verdicts: Vec<Verdict>,
     pub ending: Option<Ending<O>>,
+    /// What a crew-only attempt was first disputed for.
+    pub dispute: Option<FallbackCause>,
     /// Something happened that can happen only a bounded number of times, so the clock may start again.
     pub progress: bool,
 }
 
 impl<O> Default for Effects<O> {
     fn default() -> Self {
-        Self { sends: Vec::new(), verdicts: Vec::new(), ending: None, progress: false }
+        Self { sends: Vec::new(), verdicts: Vec::new(), ending: None, dispute: None, progress: false }
     }
 }
 
@@ -54,6 +57,7 @@ pub(crate) struct Attempt<O> {
     /// In place of steps, while this member follows a crew-only attempt.
     follower: Option<Follower>,
     accused: BTreeSet<Place>,
+    is_disputed: bool,
 }
 
 impl<O: Send> Attempt<O> {
@@ -77,6 +81,7 @@ impl<O: Send> Attempt<O> {
             steps: Vec::new(),
             follower: None,
             accused: BTreeSet::new(),
+            is_disputed: false,
         };
         attempt.resume();
         attempt
@@ -99,7 +104,7 @@ impl<O: Send> Attempt<O> {
 
     /// Whether `step` has begun here. Words about later steps have to wait.
     pub fn has_reached(&self, step: usize) -> bool {
-        step < self.steps.len() || self.is_idle()
+        step < self.steps.len() || self.follower.is_some()
     }
 
     /// Whether this member only waits for the result of a crew-only attempt.
@@ -109,22 +114,16 @@ impl<O: Send> Attempt<O> {
 
     /// Whether it still does so, though an honest member has that.
     pub fn is_passed_over(&self) -> bool {
-        self.is_running() && self.is_confirmed()
-    }
-
-    fn is_confirmed(&self) -> bool {
-        self.follower.as_ref().is_some_and(|follower| follower.confirmed(self.setting.task.committee.t()).is_some())
-    }
-
-    /// Whether a crew-only attempt has got as far as the opening of a check, and begun nothing since.
-    pub fn has_reached_check(&self) -> bool {
-        self.is_confirmed() || self.steps.last().is_some_and(|step| step.round.purpose.opens())
+        let t = self.setting.task.committee.t();
+        self.is_running() && self.follower.as_ref().is_some_and(|follower| follower.confirmed(t).is_some())
     }
 
     /// Takes a word about a step that [has begun](Self::has_reached).
     pub fn receive(&mut self, from: Place, step: usize, word: Word) {
         match word {
+            Word::Dispute => return self.hear_dispute(from),
             _ if self.is_idle() => return self.follow(from, step, word),
+            _ if self.follower.is_some() => return,
             Word::Note { note, parcel } => self.take_note(step, note, parcel),
             Word::Missing(speakers, mailboxes) => self.hear_complaint(step, from, &speakers, &mailboxes),
             Word::Demand(member, mailbox) => self.hand_over(step, from, member, mailbox),

@@ -48,6 +48,7 @@ impl<O: Send> Attempt<O> {
         // Only the crew has shares, so no other can come that would settle it.
         let is_hopeless = self.setting.plan.is_crew_only() && tally.decoded.is_none() && step.missing().is_empty();
         if is_hopeless {
+            self.dispute();
             return self.halt(Halt::Spoilt);
         } else if late {
             step.vectors.remove(&member);

@@ -1,11 +1,10 @@
 //! Attempts in which only the crew holds what is made on the way. Followers read nothing and compute nothing, and are dealt
 //! just the result. In a committee of 22 a product then takes 27 elements in place of 40, and a step 210 messages for 315.
 //!
-//! A check has no share to spare in such an attempt, so one liar can spoil it and not be named. So the work
-//! [falls back](Fallback) to ordinary attempts as soon as a task needs a second.
+//! A check has no share to spare in such an attempt, so one liar can spoil it and not be named. The work then
+//! [falls back](Fallback) to ordinary attempts. Those wait for the same crew, so slowness is no reason to.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use ledgerline_sharing::packing::Packing;
 use ledgerline_sharing::polynomial::{Point, interpolate};
@@ -15,19 +14,37 @@ use super::multiply::{Lender, lending};
 use crate::note::Purpose;
 use crate::{Context, Halt, Place};
 
-/// Whether crew-only attempts have failed this member in some work. A job's tasks share one.
+/// Whether some work needs ordinary attempts. The tasks of one chunk of a job share one.
 #[derive(Clone, Default)]
-pub struct Fallback(Arc<AtomicBool>);
+pub struct Fallback(Arc<OnceLock<FallbackCause>>);
+
+/// Why it does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FallbackCause {
+    /// This one of a crew found that the shares of an opening disagree.
+    FailedCheck(Place),
+    /// This follower was not dealt a result that the crew confirmed.
+    Slighted(Place),
+    /// The program abstained from this member's own attempt.
+    Abstained,
+    /// This member's attempt has failed, and the task has had more than there can be liars.
+    Failures,
+}
 
 impl Fallback {
     /// Whether this member coordinates only ordinary attempts from now on.
     pub fn is_taken(&self) -> bool {
-        self.0.load(Ordering::Relaxed)
+        self.cause().is_some()
+    }
+
+    /// The first reason that it had to.
+    pub fn cause(&self) -> Option<FallbackCause> {
+        self.0.get().copied()
     }
 
     /// Has it do so.
-    pub fn take(&self) {
-        self.0.store(true, Ordering::Relaxed);
+    pub fn take(&self, cause: FallbackCause) {
+        _ = self.0.set(cause);
     }
 }
 

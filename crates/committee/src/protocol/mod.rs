@@ -11,7 +11,7 @@ mod transfer;
 
 use ledgerline_sharing::Fp;
 
-pub use self::crew_only::Fallback;
+pub use self::crew_only::{Fallback, FallbackCause};
 pub(crate) use self::crew_only::{Sharing, combine_result};
 pub use self::kings::WORTH_KINGS;
 pub use self::multiply::{Borrower, Lender};

@@ -4,20 +4,14 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::{Run, SuspectList, Worker};
-use crate::{Fallback, Input, Place, Plan, Program, Ticket};
+use crate::attempt::Effects;
+use crate::{FallbackCause, Halt, Input, Place, Plan, Program, Ticket};
 
-/// The timeouts that a coordinator is taken to waste by a crew-only attempt that fails after the work has fallen back.
-const RELAPSE: f32 = 2.0;
+/// The timeouts that a coordinator is taken to waste by an attempt that is disputed, as by one that stalls.
+const DISPUTED: f32 = 2.0;
 
 /// The answers to a roll call.
 type Present = BTreeMap<Place, (Ticket, Vec<Input>)>;
-
-/// A crew-only plan that a member has joined.
-pub(super) struct Joined {
-    plan: Plan,
-    /// Whether it had fallen back by then.
-    is_relapse: bool,
-}
 
 /// How long a pause is borne, and who is known to be gone.
 #[derive(Default)]
@@ -63,8 +57,16 @@ impl<P: Program> Worker<P> {
     }
 
     fn expects_crew_only(&self) -> bool {
-        let is_first = self.coordinating.serial == 0 && self.following.values().all(|following| following.joined == 0);
-        is_first && self.task.senders.is_none() && self.program.fallback().is_some_and(|fallback| !fallback.is_taken())
+        self.task.senders.is_none() && self.program.fallback().is_some_and(|fallback| !fallback.is_taken())
+    }
+
+    /// How many it has joined, of anybody's.
+    fn attempts(&self) -> u32 {
+        self.following.values().fold(0, |sum, following| sum.saturating_add(following.joined))
+    }
+
+    fn is_untried(&self) -> bool {
+        self.coordinating.serial == 0 && self.attempts() == 0
     }
 
     /// Whether this member is likely to have nothing to do in the task's next attempt but take its result.
@@ -81,47 +83,45 @@ impl<P: Program> Worker<P> {
     /// How many holders each such thing lacks.
     fn shortfalls(&self, present: &Present) -> impl Iterator<Item = usize> {
         let holders = |input| present.values().filter(|(_, held)| held.contains(input)).count();
-        let own = present.get(&self.me).filter(|_| self.expects_crew_only()).into_iter().flat_map(|(_, held)| held);
+        let own = present.get(&self.me).filter(|_| self.expects_crew_only() && self.is_untried());
+        let own = own.into_iter().flat_map(|(_, held)| held);
         own.map(move |input| self.task.committee.quorum().saturating_sub(holders(input))).filter(|&short| short > 0)
     }
 
-    /// The inputs of a crew-only attempt, if this member's next is to be one. The offers are those of `sources`.
+    /// The inputs of a crew-only attempt, if this member's next is to be one. The offers are those of `sources`, most trusted first.
     ///
-    /// What a crew has kept must not bring its stallers into the next. But one who is only late costs less than all the earlier rounds.
+    /// What a crew has kept must not bring its stallers into the next. But one who is only late costs less than all the earlier rounds,
+    /// until an attempt has failed.
     pub(super) fn choose_for_crew(&self, sources: &[Place], offers: &[&[Input]]) -> Option<Vec<Input>> {
         self.expects_crew_only().then_some(())?;
         let is_good = |place: Place| {
             place == self.me || (self.is_innocent(place) && !self.consult(place, SuspectList::is_very_slow))
         };
-        let good = Vec::from_iter(sources.iter().zip(offers).filter(|it| is_good(*it.0)).map(|it| *it.1));
-        let quorum = self.task.committee.quorum();
-        let inputs = self.program.choose_for_crew(if good.len() < quorum { offers } else { &good }, quorum)?;
+        let (quorum, is_untried) = (self.task.committee.quorum(), self.is_untried());
+        let is_wanted = |&(rank, &place): &(usize, &Place)| match is_untried {
+            true => is_good(place),
+            false => rank < quorum || (is_good(place) && !self.is_laggard(place)),
+        };
+        let wanted = Vec::from_iter(sources.iter().enumerate().filter(is_wanted).map(|(rank, _)| offers[rank]));
+        let choose = |offers: &[&[Input]]| self.program.choose_for_crew(offers, quorum);
+        let inputs = choose(&wanted).or_else(|| choose(offers))?;
         (sources[0] == self.me && inputs.iter().all(|input| offers[0].contains(input))).then_some(inputs)
     }
 
-    /// Falls back if a plan that this member joins shows a crew-only attempt to have failed somebody who was in it.
+    /// Falls back if an ordinary attempt would do better than a crew-only one has just done. One that has only stalled, or lost a
+    /// member, needs no more than another crew.
     ///
-    /// A member that was lost or fell silent before the check is no reason to, since any attempt would have failed there.
-    ///
-    /// A liar need not fall back, and its attempts can fail without stalling or naming anybody. So that costs it its turns.
-    pub(super) fn weigh_fallback(&mut self, plan: &Plan) {
-        let earlier = self.crew_only.take_if(|earlier| earlier.plan.everybody().any(|place| place == plan.coordinator));
-        if let Some((Joined { plan: earlier, is_relapse }, fallback)) = earlier.zip(self.program.fallback()) {
-            let is_cut_short = |run: &Run<_>| {
-                let is_gone =
-                    |place| run.lost.contains(&place) || !self.host.suspect_list.is_expected(&self.node(place));
-                earlier.crew(&self.task).into_iter().any(is_gone) && !run.attempt.has_reached_check()
-            };
-            if !self.following[&earlier.coordinator].run.as_ref().is_some_and(is_cut_short) {
-                fallback.take();
-                if is_relapse {
-                    self.host.suspect_list.mark_coordinator(self.node(earlier.coordinator), RELAPSE);
-                }
-            }
+    /// A lying coordinator's attempts can fail without stalling or naming anybody. So disputes cost it its turns.
+    pub(super) fn weigh_fallback(&self, plan: &Plan, effects: &Effects<P::Output>) {
+        let Some(fallback) = self.program.fallback().filter(|_| plan.is_crew_only()) else { return };
+        if let Some(cause) = effects.dispute {
+            self.host.suspect_list.mark_coordinator(self.node(plan.coordinator), DISPUTED);
+            fallback.take(cause);
         }
-        if plan.is_crew_only() {
-            let is_relapse = self.program.fallback().is_some_and(Fallback::is_taken);
-            self.crew_only = Some(Joined { plan: plan.clone(), is_relapse });
+        match effects.ending.as_ref().filter(|_| plan.coordinator == self.me) {
+            Some(Err(Halt::Abstained)) => fallback.take(FallbackCause::Abstained),
+            Some(Err(_)) if self.attempts() >= self.allowance() => fallback.take(FallbackCause::Failures),
+            _ => {}
         }
     }
 }

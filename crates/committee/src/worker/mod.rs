@@ -26,7 +26,7 @@ use self::admission::Admission;
 pub use self::backlog::WaitingRoom;
 use self::backlog::{Backlog, Early};
 use self::coordinator::Coordinating;
-use self::crew_only::{Forbearance, Joined};
+use self::crew_only::Forbearance;
 use self::left_out::Notices;
 use self::ration::Ration;
 use self::standing::Vigil;
@@ -131,8 +131,6 @@ pub struct Worker<P: Program> {
     coins: Prg,
     following: BTreeMap<Place, Following<P::Output>>,
     coordinating: Coordinating,
-    /// The last crew-only plan that it has joined, until another shows how that went.
-    crew_only: Option<Joined>,
     forbearance: Forbearance,
     resting: bool,
     /// Those with a plan that had a step which no link carries.
@@ -168,7 +166,6 @@ impl<P: Program> Worker<P> {
             program: Arc::new(program),
             coins: Prg::new(seed),
             following: BTreeMap::new(),
-            crew_only: None,
             forbearance: Forbearance::default(),
             resting: false,
             hopeless: BTreeSet::new(),
@@ -381,7 +378,6 @@ impl<P: Program> Worker<P> {
             return;
         }
         following.ration.join(self.now, self.host.timeout, allowance);
-        self.weigh_fallback(&plan);
         if let Some(old) = self.following.get_mut(&coordinator).and_then(|following| following.run.take()) {
             self.backlog.forget(&old.attempt.setting.id);
             self.events.push_back(Event::Replaced(old.attempt.setting.id));
@@ -436,6 +432,7 @@ impl<P: Program> Worker<P> {
             (run.since, run.waited) = (None, 0);
             self.lost.values_mut().filter(|_| coordinator == self.me).for_each(|since| *since = self.now);
         }
+        self.weigh_fallback(&setting.plan, &effects);
         // A note has the length that its step calls for, whoever made it.
         let length = effects.sends.iter().map(|(_, message)| message.note_len()).max().unwrap_or(0);
         if length > self.host.longest && self.hopeless.insert(coordinator) {
@@ -569,6 +566,7 @@ impl<P: Program> Worker<P> {
                 run.attempt.grumble();
             }
         } else if run.attempt.is_passed_over() {
+            run.attempt.dispute();
             // The crew have their results, and will not coordinate.
             self.coordinating.stop_holding_back();
             self.coordinating.take_turn();

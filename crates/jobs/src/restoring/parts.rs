@@ -87,7 +87,7 @@ impl Restoration {
                     piece: piece.clone(),
                     part,
                     packed: parts[&Part::Packed].clone(),
-                    fallback: post.crews.fallback.clone(),
+                    fallback: Fallback::default(),
                     excuses: post.excuses.clone(),
                     spill_store: shelf.spill_store.clone(),
                     memory: part.memory(seat, piece),

@@ -5,7 +5,9 @@ use std::time::Duration;
 use ledgerline_committee::gadget::{Masks, less_than};
 use ledgerline_committee::message::{Message, Word};
 use ledgerline_committee::note::{Header, Note, Purpose};
-use ledgerline_committee::{Context, Evidence, Fallback, Halt, Offence, Place, Plan, SuspectList, USUAL_RATE, Verdict};
+use ledgerline_committee::{
+    Context, Evidence, Fallback, FallbackCause, Halt, Offence, Place, Plan, SuspectList, USUAL_RATE, Verdict,
+};
 use ledgerline_lab::liar::{redeal, spoil_parcel};
 use ledgerline_lab::sim::{Cast, Script, Step, TIMEOUT};
 use ledgerline_sharing::{Digest, Fp, Prg, Product, Shares, dealing};
@@ -86,7 +88,7 @@ fn followers_get_the_result_and_hear_nothing_else() {
 fn a_product_among_22_takes_a_third_fewer_bytes() {
     let bytes = |rows, is_ordinary| {
         let (mut stage, fallbacks, _) = staged(22, &Prg::new(&SEED).elements(rows), LONG);
-        fallbacks.iter().filter(|_| is_ordinary).for_each(Fallback::take);
+        fallbacks.iter().filter(|_| is_ordinary).for_each(|it| it.take(FallbackCause::Failures));
         assert!(stage.finishes_despite(&[]));
         stage.sim.run_for(TIMEOUT / 2);
         stage.sim.record.bytes as f64
@@ -141,20 +143,37 @@ fn a_wrong_share_in_the_check_has_everybody_fall_back_at_once_and_is_then_named(
     assert!(stage.sim.now() < TIMEOUT * 2, "{:?}", stage.sim.now());
 }
 
+/// The rest of the crew would wait for that member in the next step, and it would be struck in the liar's place.
+#[test]
+fn a_wrong_share_for_one_member_alone_has_everybody_fall_back_at_once() {
+    let (mut stage, fallbacks, roll) = staged(N, &input(), MASKED);
+    let (liar, victim) = (roll[3], roll[1]);
+    stage.two_faced(liar, Purpose::Values, move |to, note, _| {
+        (if to == victim { vec![0; note.body.len()].into() } else { note.body.clone() }, None)
+    });
+    stage.sim.run_for(TIMEOUT);
+    assert!(fallbacks.iter().all(|it| it.cause() == Some(FallbackCause::FailedCheck(victim))));
+    assert_survives(&mut stage, &[liar]);
+    let plans = stage.wire.plans();
+    assert!(modes(&stage) == [true, false] && plans[1].rank(&stage.sim.cast.task, victim).is_some());
+}
+
 /// Each stage is a chunk of one job, and the same liar is first in turn. It could else hold every one of them up.
 #[test]
 fn a_coordinator_that_never_falls_back_and_spoils_its_own_attempts_loses_its_turns() {
     for slights_followers in [false, true] {
         let benches = [(); N].map(|()| SuspectList::default());
-        let chunk = |has_fallen_back: bool| {
-            let (mut stage, fallbacks, roll) = staged(N, &input(), CUBES);
+        let chunk = |()| {
+            let (mut stage, _, roll) = staged(N, &input(), CUBES);
             let (liar, honest, followers) = (roll[0], &roll[1..], roll[CREW..].to_vec());
             honest.iter().for_each(|&place| stage.sim.set_suspect_list(place, benches[place].clone()));
             // Nor does it let the next in turn go first.
             let own = SuspectList::default();
             own.mark_coordinator(stage.sim.cast.keys[roll[1]].signing.public(), 100.0);
             stage.sim.set_suspect_list(liar, own);
-            honest.iter().filter(|_| has_fallen_back).for_each(|&place| fallbacks[place].take());
+            // It takes no notice of disputes.
+            let is_heard = move |to, word: &Word| to != liar || !matches!(word, Word::Dispute);
+            honest.iter().for_each(|&at| stage.rewrite(at, move |to, word| is_heard(to, &word).then_some(word)));
             match slights_followers {
                 true => stage.rewrite(liar, move |to, word| (!followers.contains(&to)).then_some(word)),
                 false => {
@@ -167,7 +186,7 @@ fn a_coordinator_that_never_falls_back_and_spoils_its_own_attempts_loses_its_tur
             let committee = &stage.sim.cast.task.committee;
             honest.iter().filter(|&&place| benches[place].wastes_turns(committee, &committee.members[liar].id)).count()
         };
-        assert_eq!([false, false, true, true].map(chunk), [0, 0, 0, N - 1]);
+        assert_eq!([(); 2].map(chunk), [0, N - 1]);
     }
 }
 
@@ -186,7 +205,35 @@ fn a_broken_link_is_no_reason_to_fall_back() {
     (0..N).for_each(|place| stage.sim.set_delay(place, TIMEOUT / 20));
     stage.sim.kill_at(TIMEOUT / 2, Duration::ZERO, roll[2]);
     assert!(stage.finishes_despite(&[roll[2]]));
-    assert!(modes(&stage) == [true, false] && !fallbacks.iter().any(Fallback::is_taken));
+    assert!(modes(&stage) == [true, true] && !fallbacks.iter().any(Fallback::is_taken));
+}
+
+#[test]
+fn nor_are_t_members_who_stall_one_attempt_each() {
+    let (mut stage, fallbacks, roll) = staged(N, &input(), CUBES);
+    let stallers = [roll[1], roll[CREW]];
+    stallers.into_iter().for_each(|staller| stage.rewrite(staller, |_, _| None));
+    assert_survives(&mut stage, &stallers);
+    assert!(modes(&stage) == [true; 3] && !fallbacks.iter().any(Fallback::is_taken));
+}
+
+#[test]
+fn nor_is_a_second_plan() {
+    let (mut stage, fallbacks, roll) = staged(N, &input(), CUBES);
+    stage.begin();
+    let second = stage.convene_with(roll[1], 0, Plan::keep_to_crew).attempt(&stage.sim.cast.task);
+    assert!(stage.wire.notes().iter().any(|(_, note, _)| note.header().attempt == second));
+    assert!(!fallbacks.iter().any(Fallback::is_taken));
+}
+
+/// Whatever else crews may have against them, the task ends as it would with none.
+#[test]
+fn a_task_that_has_lost_more_attempts_than_there_are_liars_falls_back() {
+    let (mut stage, fallbacks, roll) = staged(N, &input(), CUBES);
+    roll[1..].iter().for_each(|&place| stage.rewrite(place, |_, _| None));
+    stage.sim.run_for(TIMEOUT * 40);
+    assert!(modes(&stage).starts_with(&[true, true, true, false]));
+    assert!(fallbacks.iter().any(|it| it.cause() == Some(FallbackCause::Failures)));
 }
 
 #[test]
@@ -195,7 +242,7 @@ fn a_dealer_that_slights_a_follower_has_everybody_fall_back_within_five_timeouts
     let follower = roll[CREW];
     stage.rewrite(roll[1], move |to, word| (to != follower).then_some(word));
     stage.sim.run_for(TIMEOUT * 5);
-    assert!(fallbacks.iter().all(Fallback::is_taken));
+    assert!(fallbacks.iter().all(|it| it.cause() == Some(FallbackCause::Slighted(follower))));
     assert_survives(&mut stage, &[roll[1]]);
 }
 
@@ -328,7 +375,8 @@ fn a_program_that_draws_or_opens_anything_or_alters_its_result_gets_none_among_t
     for run in slips {
         let (mut stage, ..) = staged(N, &input(), run);
         assert!(stage.finishes_despite(&[]));
-        assert!(modes(&stage) == [true, false] && stage.sim.record.results.iter().all(|results| results.len() == 1));
+        let (modes, results) = (modes(&stage), &stage.sim.record.results);
+        assert!(modes.ends_with(&[true, false]) && results.iter().all(|results| results.len() == 1));
     }
 }
 
@@ -366,7 +414,9 @@ fn a_lie_in_any_step_of_a_crews_masks_changes_no_result_and_names_only_the_liar(
             let (mut stage, _, roll) = staged(N, &input(), MASKED);
             stage.nudge(roll[rank], purposes, 0);
             assert_survives(&mut stage, &[roll[rank]]);
-            assert!(modes(&stage).starts_with(&[true, false]), "{purposes:?}");
+            // The others name the liar at once, so the next crew only has to do without it.
+            let spoils_opening = matches!(purposes, [ProofCheck | Values]);
+            assert!(modes(&stage) == [true, !spoils_opening], "{purposes:?}");
             assert_eq!(Vec::from_iter(stage.named().iter().map(|it| it.0)), [roll[rank]], "{purposes:?}");
         }
     }

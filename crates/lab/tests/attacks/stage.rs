@@ -72,7 +72,7 @@ impl<P: Program> Stage<P> {
                 let (body, parcel) = version(to, &note, parcel);
                 Some(Word::Note { note: Note::new(*note.header(), body, &key), parcel })
             }
-            Word::Differs(_) | Word::Handover { .. } => None,
+            Word::Differs(_) | Word::Dispute | Word::Handover { .. } => None,
             word => Some(word),
         });
     }

@@ -145,7 +145,7 @@ impl Wiretap {
                     let parcel = keys.find_map(|key| key.decrypt(&waybill.label(), ciphertext));
                     self.record(note, parcel.map(Bytes::from), true);
                 }
-                Word::Missing(..) | Word::Demand(..) | Word::Rejected(_) | Word::Differs(_) => {}
+                Word::Missing(..) | Word::Demand(..) | Word::Rejected(_) | Word::Differs(_) | Word::Dispute => {}
             },
         }
     }

@@ -93,7 +93,7 @@ impl Forger {
 
     fn word(&mut self, from: Place, model: Note, parcel: Option<Bytes>) -> Option<Word> {
         let (member, speaker) = (self.place(), model.header().speaker);
-        Some(match self.dice.below(8) {
+        Some(match self.dice.below(9) {
             0 => Word::Note { note: model, parcel },
             1 | 2 => {
                 let (note, parcel) = self.note(&model, from, member);
@@ -113,6 +113,7 @@ impl Forger {
                 Word::Handover { note, waybill, ciphertext }
             }
             6 => Word::Rejected(self.protest(&model)),
+            7 => Word::Dispute,
             _ => Word::Differs(vec![
                 model.signed,
                 self.signed(*model.header(), from),
