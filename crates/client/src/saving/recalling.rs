@@ -1,8 +1,10 @@
 //! Learning a driver's uploads: checking those that the device has kept, and asking a member for the rest.
 
+use std::time::Duration;
+
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use ledgerline_committee::Committee;
+use ledgerline_committee::{Committee, PublicKey};
 use ledgerline_ledger::{PartitionId, Snapshot};
 use ledgerline_messages::saving::{Filing, Recall};
 use tokio::time::{Instant, sleep, timeout};
@@ -12,6 +14,9 @@ use super::chain::Known;
 use super::courier::{PATIENCE, PAUSE};
 use super::receipts::Slot;
 use super::{Courier, Driver};
+
+/// Any one member may be paused or gone, and would cost a whole timeout. So many seldom are at once.
+const ASKED_AT_ONCE: usize = 3;
 
 impl Courier {
     /// Learns the driver's uploads, of which there are known to be `at_least` so many, from any one member. If that member
@@ -29,8 +34,15 @@ impl Courier {
             driver.is_unchecked = false;
         }
         loop {
-            let patience = backoff.advance();
-            for member in self.depot.links.likeliest(committee) {
+            let (patience, mut members) = (backoff.advance(), self.depot.links.likeliest(committee));
+            if let Some((quickest, uploads)) = self.count_uploads(&members, driver.pseudonym(), patience).await {
+                self.forget(driver);
+                if driver.next_sequence() >= uploads.max(at_least) {
+                    return;
+                }
+                members.swap(0, quickest);
+            }
+            for member in members {
                 // One that drips its answers is left too, and the next goes on from there.
                 let mut began = Instant::now();
                 while began.elapsed() < patience {
@@ -55,6 +67,21 @@ impl Courier {
             }
             sleep(PAUSE).await;
         }
+    }
+
+    /// Which of the first few members is the quickest to say how many uploads a driver has, and that number.
+    async fn count_uploads(
+        &self,
+        members: &[PublicKey],
+        driver: PublicKey,
+        patience: Duration,
+    ) -> Option<(usize, u64)> {
+        let ask = async |(at, &member)| {
+            let recalled = self.depot.links.call(member, Recall { driver, from: u64::MAX, seen: None }, patience).await;
+            Some((at, recalled??.uploads))
+        };
+        let answers = FuturesUnordered::from_iter(members.iter().enumerate().take(ASKED_AT_ONCE).map(ask));
+        answers.filter_map(std::future::ready).next().await
     }
 
     /// Forgets the uploads from a file unless the log has the last of them. Its link commits to all the others.

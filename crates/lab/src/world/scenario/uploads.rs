@@ -21,12 +21,13 @@ impl Scenario {
         scenario
     }
 
-    /// The pauses last up to 6 s, and take a third of each such member's time.
+    /// The pauses last up to 6 s, and take a third of each such member's time. In the end t members are silent for good.
     pub(super) fn receipts_beside_pauses(seats: usize, dice: &mut Dice) -> Self {
         const SPAN: Duration = Duration::from_secs(240);
         const LONGEST: Duration = Duration::from_secs(6);
         let (mut scenario, mut drivers) = (Self::calm(seats, vec![HOME_LINE; seats], SECOND * 3600), 0..);
-        let (calm, pauses) = (SECOND..SPAN / 4, SPAN / 4..SPAN / 4 + SPAN);
+        let (calm, pauses, silence) = (SECOND..SPAN / 4, SPAN / 4..SPAN * 5 / 4, SPAN * 6 / 4..SPAN * 7 / 4);
+        scenario.at(silence.start - SPAN / 8, (seats - seats / 3..seats).map(|member| Step::Pause(member, true)));
         for member in dice.some(2.min(seats / 3), seats) {
             let mut time = pauses.start;
             while time < pauses.end {
@@ -36,7 +37,7 @@ impl Scenario {
                 time += pause + dice.up_to(LONGEST * 2);
             }
         }
-        for (phase, span) in [("calm", calm), ("pauses", pauses)] {
+        for (phase, span) in [("calm", calm), ("pauses", pauses), ("silence", silence)] {
             scenario.at(span.start, [Step::Phase(phase)]);
             for driver in drivers.by_ref().take((span.end - span.start).div_duration_f64(UPLOAD_GAP) as usize) {
                 let upload = Step::Contribute { driver, trips: TRIPS_EACH, repeats: 0 };
