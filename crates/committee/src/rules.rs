@@ -213,5 +213,7 @@ features! {
         VoidAnnouncements,
         /// A run on a sample reads all that was saved until it, and the runs of one series use up nothing of each other's.
         LateRuns,
+        /// A job that waits for a rescue gives up its place.
+        Deferrals,
     }
 }

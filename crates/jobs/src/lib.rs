@@ -12,6 +12,7 @@ mod chunks;
 mod collector;
 mod cover;
 mod crews;
+mod deferral;
 mod demand;
 mod derived;
 mod disk_mask_pool;

@@ -12,6 +12,7 @@ use ledgerline_tasks::Pace;
 use tokio::sync::{Notify, mpsc};
 use tokio::task::JoinSet;
 
+use super::deferral::defer;
 use super::demand::demand;
 use super::figures::HeldFigures;
 use super::partial_sum;
@@ -27,20 +28,20 @@ type View = (Tree, Option<Summary>, HeldFigures);
 impl Post {
     pub(crate) async fn play(self: Arc<Self>, seating: Arc<Seating>, orders: mpsc::Receiver<Order>, pace: Pace) {
         let Ok(job) = self.work.plan().await.cloned() else { return };
-        let (post, seating, orders) = (&self, &seating, &tokio::sync::Mutex::new(orders));
-        let sit = |view: Option<(u64, View)>| async move {
-            if let Some((boundary, view)) = view {
-                post.find_rows(seating, boundary).await;
-                post.stopwatch.end(0, Phase::Start);
-                post.sit(view, &mut *orders.lock().await, pace).await;
-            }
-        };
         let archives = self.work.node.replica().current().state.partitions().any(|it| it.archive().has_begun());
         let is_large = archives || self.work.node.network().summarises(self.work.version.extent.rows);
         let (looks_up, rates) = self
             .work
             .compute(move || ([is_large && job.reads_summary(), job.reads_totals()], job.reads_figures()))
             .await;
+        let (post, seating, orders) = (&self, &seating, &tokio::sync::Mutex::new(orders));
+        let sit = |view: Option<(u64, View)>| async move {
+            if let Some((boundary, view)) = view {
+                post.find_rows(seating, boundary).await;
+                post.stopwatch.end(0, Phase::Start);
+                post.sit(view, looks_up.contains(&true), &mut *orders.lock().await, pace).await;
+            }
+        };
         let view = |current: &Snapshot| {
             let summary = self.summary(current, looks_up);
             // A retirement by force moves the boundary under a running job.
@@ -51,7 +52,13 @@ impl Post {
     }
 
     /// Sums the log's last round, and any other that it is ordered to.
-    async fn sit(self: &Arc<Self>, (tree, summary, figures): View, orders: &mut mpsc::Receiver<Order>, pace: Pace) {
+    async fn sit(
+        self: &Arc<Self>,
+        (tree, summary, figures): View,
+        looks_up: bool,
+        orders: &mut mpsc::Receiver<Order>,
+        pace: Pace,
+    ) {
         let (mut rounds, mut tasks) = (BTreeMap::<u32, Arc<Notify>>::new(), JoinSet::new());
         let first = self.work.last_logged();
         let mut unseen = first;
@@ -83,8 +90,9 @@ impl Post {
                     continue;
                 }
                 tasks.spawn(demand(self.clone(), leg.clone()));
-                let summing =
-                    Summing::new(self.clone(), &*self.rows(&leg, summary.clone(), figures.clone()).await, leg, pace);
+                let rows = self.rows(&leg, summary.clone(), figures.clone()).await;
+                let summing = Summing::new(self.clone(), &rows, leg, pace);
+                tasks.spawn(self.work.clone().while_needed(order.round, defer(self.clone(), rows, looks_up)));
                 self.stopwatch.end(order.round, Phase::Cut);
                 let again = rounds.entry(order.round).or_default().clone();
                 let (round, part) = (order.round, summing.run(tree.clone(), Order { again: false, ..order }, again));

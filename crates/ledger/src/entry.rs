@@ -199,6 +199,8 @@ pub enum Entry {
     Spoilage(Attested<Spoilage>),
     /// A node has no fragment left of the slots that have passed from it.
     HandedOn(Signed<crate::Passed>),
+    /// A member says that a running job must wait for a rescue.
+    Deferral(Signed<crate::Deferral>),
 }
 
 impl Entry {
@@ -253,6 +255,7 @@ impl Entry {
             Self::Inability(word) if word.statement.hindrance >= crate::Hindrance::Archive => Feature::Archive,
             Self::JointAlarm(_) => Feature::JointAlarms,
             Self::HandedOn(_) => Feature::KeptSlots,
+            Self::Deferral(_) => Feature::Deferrals,
             _ => return Rules::FIRST,
         };
         feature.since()

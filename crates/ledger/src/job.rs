@@ -1,5 +1,6 @@
 //! Jobs: their admission, their versions and their outcomes.
 
+mod deferral;
 mod finished;
 mod open;
 mod reading;
@@ -11,6 +12,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::PublicKey;
 use ledgerline_query::SmallCities;
 
+pub use self::deferral::Deferral;
 pub use self::finished::Finished;
 use self::finished::{Forgotten, REQUEST_LIFE_MS};
 use self::open::LEAST_RUN_MS;
@@ -154,6 +156,12 @@ impl Jobs {
     /// The last version that can be named.
     pub fn last_version(&self) -> Option<Version> {
         self.versions.last()
+    }
+
+    /// The position up to which no upload is new to a standard question that is open, or is asked next. Without editions all are.
+    pub fn old_to_all(&self, parameters: &Parameters) -> Option<Position> {
+        let open = self.open.iter().filter(|job| job.is_standard()).filter_map(|job| self.new_drivers(job).0);
+        open.chain([self.versions.last_made().0]).min().filter(|_| parameters.has_editions())
     }
 
     /// When the last common edition was made, by the log's clock.
@@ -316,6 +324,7 @@ impl Jobs {
             charge_ms,
             tenant,
             restoring: Restoring::default(),
+            awaiting: BTreeMap::new(),
         });
         self.release(self.open.len() - 1, reviewers, present);
         self.admit_waiting(present);
@@ -502,7 +511,7 @@ impl Jobs {
     pub(crate) fn restart(&mut self, now: Moment) -> Vec<(JobId, Vec<u8>)> {
         self.sums.restart(&mut self.open, now);
         let runs = |job: &Job| matches!(job.stage, Stage::Running { .. }) && job.stopped().is_none();
-        let is_under_way = |job: &&mut Job| runs(job) || job.postponed_until_ms().is_some();
+        let is_under_way = |job: &&mut Job| runs(job) || (matches!(job.stage, Stage::Queued(_)) && job.openings > 0);
         let restart = |job: &mut Job| {
             // A round that somebody may have seen, and that the log has not, must still reach it.
             job.openings = if job.is_being_opened() { job.openings } else { 0 };

@@ -98,7 +98,7 @@ pub use handoff::{Handover, Headway, Stride};
 pub use history::{Event, Filed, History, Proved, Record};
 pub use idle::REST;
 pub use intake::DailyIntake;
-pub use job::{Finished, Job, Jobs, Stage, Wait};
+pub use job::{Deferral, Finished, Job, Jobs, Stage, Wait};
 pub use ledgerline_committee::{Feature, Rules};
 pub use loss::Outage;
 pub use mark::Trail;

@@ -49,7 +49,8 @@ impl SumsTests {
 
     /// Begins the next test, unless one is running.
     pub fn begin(&mut self, open: &mut [Job], present: Present) {
-        let due = open.iter_mut().filter(|job| job.testing == Testing::Due && job.aborted.is_none());
+        let due =
+            open.iter_mut().filter(|job| job.testing == Testing::Due && job.aborted.is_none() && !job.is_deferred());
         let next = due
             .min_by_key(|job| job.tenant.takers().map(|taker| self.turns.get(&taker).copied()))
             .filter(|_| self.running.is_none());
@@ -59,7 +60,10 @@ impl SumsTests {
         let stage = Stage::Running { version, home };
         let widest = present.widest.each(version.extent, u64::min);
         let began_ms = if present.rules.has(Feature::OwnTestClock) { present.time_ms } else { job.began_ms };
-        self.running = Some((job.id, Job { id, stage, is_test: true, widest, began_ms, ..job.clone() }));
+        self.running = Some((
+            job.id,
+            Job { id, stage, is_test: true, widest, began_ms, awaiting: BTreeMap::new(), ..job.clone() },
+        ));
         self.turns.extend(job.tenant.takers().map(|taker| (taker, self.begun)));
         self.begun += 1;
     }

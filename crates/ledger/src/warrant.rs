@@ -159,6 +159,7 @@ fn is_forged(network: &Network, entry: &Entry) -> bool {
         Entry::Inability(signed) => signed.verify(network).is_err(),
         Entry::SlotRoom(signed) => signed.verify(network).is_err(),
         Entry::HandedOn(signed) => signed.verify(network).is_err(),
+        Entry::Deferral(signed) => signed.verify(network).is_err(),
         Entry::Reading(signed) => signed.verify(network).is_err(),
         Entry::Installation(signed) => signed.verify(network).is_err(),
         Entry::Exclusion(Exclusion::ByDriver(signed)) => signed.verify(network).is_err(),

@@ -3,7 +3,7 @@
 //! One rule serves jobs and updates alike: add the uploads that only the target counts, and subtract those that only the summary does.
 
 use ledgerline_committee::PublicKey;
-use ledgerline_ledger::{Exclusions, Position, Ranges, Summary};
+use ledgerline_ledger::{Derived, Exclusions, Position, Ranges, Snapshot, Summary};
 use ledgerline_query::SummaryPage;
 use ledgerline_sharing::Shares;
 use ledgerline_store::{BatchId, Error};
@@ -78,6 +78,24 @@ impl Index {
 }
 
 impl Seat {
+    /// The saved batches that standard questions read beside the summary: the later ones, those with uploads to subtract, and those with
+    /// an edition's new drivers. Without a summary that is all. It goes by the records that have been read.
+    pub fn beside_summary(&self, current: &Snapshot) -> Ranges {
+        let (state, index) = (&current.state, self.index());
+        let partition = state.partition(self.tenure.partition).ok();
+        let Some((partition, summary)) = partition.and_then(|it| Some((it, it.summary_within_reach(state.roster())?)))
+        else {
+            return (0..Derived::SERIES).into();
+        };
+        let (index, old) = (index.borrow(), state.jobs().old_to_all(self.node.network().parameters()));
+        let new = index.saved().rev().take_while(|saved| old.is_some_and(|old| saved.position > old));
+        let mut batches = Ranges::from(new.last().map_or(u64::MAX, |it| it.number).min(summary.end())..Derived::SERIES);
+        for (driver, _) in state.exclusions().since(summary.exclusions, partition.range) {
+            batches.add(&index.uploads_of(&driver).iter().copied().collect());
+        }
+        batches
+    }
+
     /// What the page with some number in its generation holds.
     pub fn summary_page(&self, page: usize) -> SummaryPage {
         self.format.schema().summary_page(page, self.node.network().parameters().drivers_a_page())

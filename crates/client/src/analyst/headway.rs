@@ -85,6 +85,8 @@ impl Client {
                     self.replica().until(|current| current.state.jobs().get(&id).is_some_and(runs).then_some(()));
                 if let (Err(_), Some(job)) = (timeout(Watch::WAIT, begun).await, job) {
                     let queued = Headway::Queued { ahead: ahead_of(&current, job), archive };
+                    let queued =
+                        Backlog::longest(&current).filter(|_| job.is_deferred()).map_or(queued, Headway::Waiting);
                     report(job.postponed_until_ms().map_or(queued, |_| Headway::Postponed));
                 }
                 continue;

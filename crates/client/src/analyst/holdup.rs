@@ -147,7 +147,9 @@ impl Client {
         {
             return Holdup::Held(reason);
         }
-        let is_queued = job.and_then(|job| jobs.get(&job)).is_some_and(|job| matches!(job.stage, Stage::Queued(_)));
+        let is_queued = job
+            .and_then(|job| jobs.get(&job))
+            .is_some_and(|job| matches!(job.stage, Stage::Queued(_)) && !job.is_deferred());
         for partitions in Vec::from_iter(current.state.partitions()).chunks(AT_ONCE) {
             let short = partitions.iter().map(async |partition| {
                 // A committee that has just taken its seat gets its last batches in a moment. Only a running job waits for that.

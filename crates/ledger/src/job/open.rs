@@ -22,7 +22,7 @@ pub enum Stage {
     Held,
     /// No version may be made for it yet.
     Waiting,
-    /// Admitted at this version, but its [`Lane`] is full, it has yet to pass the sums test, or it is postponed.
+    /// Admitted at this version, but its [`Lane`] is full, it has yet to pass the sums test, or it is postponed or deferred.
     Queued(Version),
     /// Being worked on.
     Running {
@@ -86,6 +86,9 @@ pub struct Job {
     /// Its bytes are in the section of rules 4.
     #[borsh(skip)]
     pub(crate) restoring: Restoring,
+    /// And these in that of rules 5.
+    #[borsh(skip)]
+    pub(crate) awaiting: super::deferral::Awaiting,
 }
 
 impl Job {
@@ -152,7 +155,7 @@ impl Job {
     /// Whether it waits for nothing but a place.
     pub(crate) fn is_ready(&self, now_ms: u64) -> bool {
         let is_new = matches!(self.stage, Stage::Queued(_)) && self.aborted.is_none() && !self.awaits_test();
-        self.postponed_until_ms().map_or(is_new, |until_ms| now_ms >= until_ms)
+        !self.is_deferred() && self.postponed_until_ms().map_or(is_new, |until_ms| now_ms >= until_ms)
     }
 
     /// Why nobody works on it any more, if that is so.

@@ -96,6 +96,7 @@ impl State {
             Entry::Milestone(milestone) => self.reach(network, milestone),
             Entry::Cancel(cancellation) => self.cancel(network, now, cancellation),
             Entry::Inability(inability) => self.give_up(network, now, inability),
+            Entry::Deferral(word) => self.defer(network, now, word).map(|()| None),
             Entry::SlotRoom(word) => self.note_slot_room(network, word).map(|()| None),
             Entry::HandedOn(word) => self.note_handed_on(network, word).map(|()| None),
             Entry::Reading(word) => self.allow_reading(network, now, word).map(|()| None),
@@ -121,6 +122,7 @@ impl State {
             self.tend_boundaries(now);
             self.tend_archives(network);
         }
+        self.resume_deferred(network, now);
         let position = self.next();
         (self.position, self.changed_ms) = (position, now.time_ms);
         let filed =

@@ -34,12 +34,13 @@ impl State {
 
     pub(super) fn write_fifth(&self, writer: &mut impl Write) -> io::Result<()> {
         crate::sparse::write(&self.fifth, writer)?;
-        crate::sparse::write(&self.jobs.extension.used_up.earlier, writer)
+        crate::sparse::write(&self.jobs.extension.used_up.earlier, writer)?;
+        self.jobs.write_deferrals(writer)
     }
 
     pub(super) fn read_fifth(&mut self, reader: &mut impl Read) -> io::Result<()> {
         self.fifth = crate::sparse::read(reader)?;
         Arc::make_mut(&mut self.jobs).extension.used_up.earlier = crate::sparse::read(reader)?;
-        Ok(())
+        Arc::make_mut(&mut self.jobs).read_deferrals(reader)
     }
 }

@@ -4,6 +4,7 @@ mod answered;
 mod apply;
 mod archiving;
 mod dates;
+mod deferring;
 mod deriving;
 mod encoding;
 mod exclude;

@@ -196,6 +196,16 @@ impl Partition {
         self.summaries.whole().map(Summary::end).max().unwrap_or(0)
     }
 
+    /// The batches that some generation counts, and that the sitting committee has yet to be given. Only a rescue leaves it so.
+    pub fn awaited_bulk(&self) -> Ranges {
+        self.unshared().below(self.summarised_end())
+    }
+
+    /// Whether a scan would have to wait for a rescue, though a job that reads the summary need not.
+    pub fn holds_up_scans(&self, roster: &Roster) -> bool {
+        !self.awaited_bulk().is_empty() || roster.serving(&self.committee).count() < self.committee.quorum()
+    }
+
     fn held_summaries(&self, roster: &Roster) -> impl Iterator<Item = &Summary> {
         let serving = roster.serving(&self.committee);
         self.summaries.whole().filter(move |it| self.has_pages(&it.numbers(), serving, self.committee.quorum()))
@@ -206,9 +216,14 @@ impl Partition {
         pages.iter().all(|page| self.holders_of(page).among(among).count() >= needed)
     }
 
+    /// The generation that jobs will read once all that can be has been handed over.
+    pub fn summary_within_reach(&self, roster: &Roster) -> Option<&Summary> {
+        self.summaries.whole().filter(|it| self.can_reach(it, roster)).max_by_key(|it| (it.end(), it.generation))
+    }
+
     /// Whether jobs have none to read, but a rescue could give them one.
     pub fn may_rescue_summary(&self, roster: &Roster) -> bool {
-        self.summary(roster).is_none() && self.summaries.whole().any(|it| self.can_reach(it, roster))
+        self.summary(roster).is_none() && self.summary_within_reach(roster).is_some()
     }
 
     fn can_reach(&self, summary: &Summary, roster: &Roster) -> bool {

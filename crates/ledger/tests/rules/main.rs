@@ -4,6 +4,7 @@ mod batches;
 mod council;
 mod cover;
 mod dating;
+mod deferring;
 mod derived;
 mod exclusions;
 mod fixture;
