@@ -88,7 +88,10 @@ impl Post {
     /// The summary that the job's rounds read in some state, if they can: for its trips, or for its drivers.
     pub(crate) fn summary(&self, current: &Snapshot, [of_trips, of_drivers]: [bool; 2]) -> Option<Summary> {
         let (partition, began_ms) = (current.state.partition(self.partition).ok()?, self.work.began_ms);
-        let can_scan = partition.unshared().is_empty() && partition.boundary_for(began_ms).batches() == 0;
+        // While another partition is rescued, that is most likely what the job waits for, and a scan here would end no sooner.
+        let can_scan = partition.unshared().is_empty()
+            && partition.boundary_for(began_ms).batches() == 0
+            && !current.state.partitions().any(|it| it.holds_up_scans(current.state.roster()));
         let is_weary = current.tip.moment.time_ms >= began_ms.saturating_add(SUMMARY_PATIENCE_MS);
         let (schema, roster) = (self.work.format.schema(), current.state.roster());
         let read = (self.work.version.position, partition.boundary_for(began_ms));
