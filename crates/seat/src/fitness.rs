@@ -9,8 +9,8 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_ledger::{Entry, Holding, PartitionId, Ranges, Resignation, Signed, Snapshot};
-use ledgerline_store::Store;
+use ledgerline_ledger::{Entry, Holding, PartitionId, Ranges, Resignation, Signed, Snapshot, State};
+use ledgerline_store::BatchId;
 use tokio::time::sleep;
 
 use super::{Duty, Seat, Seating, Tenure};
@@ -46,24 +46,28 @@ fn nothing_held(node: &Node, current: &Snapshot, tenure: Tenure) -> Option<Holdi
 }
 
 impl Seating {
-    /// Whether the log takes this node to lack some of a partition's batches that its disk only fails to give just now.
+    /// Whether the log takes this node to lack some of a partition's batches that it may have: its disk fails to give them just
+    /// now, or it gives them again and the log has yet to hear.
     pub async fn is_failing(&self, id: PartitionId) -> bool {
-        if self.node.ailments.lasting().into_iter().filter_map(Duty::shuts).any(|tenure| tenure.partition == id) {
-            return true;
-        }
         let current = self.node.replica().current();
-        let lacked = |seat: &Arc<Seat>| {
-            let partition = current.state.partition(id).ok().filter(|_| seat.tenure.partition == id)?;
-            let lacked = partition.custody(seat.tenure.number)?.lacked(seat.place)?;
-            Some((seat.store.clone(), seat.retired().stored_for(&lacked)))
-        };
-        let all = Vec::from_iter(self.seats.borrow().values().flatten().filter_map(lacked));
-        blocking(move || {
-            let fails = |store: &Store, range: &Range<u64>| store.has_unavailable(range.clone()).unwrap_or(true);
-            all.iter().any(|(store, lacked)| lacked.as_slice().iter().any(|range| fails(store, range)))
-        })
-        .await
+        let own = self.tenures(&current.state, |_, _| true).into_iter().filter(|tenure| tenure.partition == id);
+        let seats: Option<Vec<_>> = own.map(|tenure| self.seats.borrow().get(&tenure)?.clone()).collect();
+        let is_shut = self.node.ailments.lasting().into_iter().filter_map(Duty::shuts).any(|it| it.partition == id);
+        let Some(seats) = seats.filter(|_| !is_shut) else { return true };
+        blocking(move || seats.iter().any(|seat| may_have_lacked(seat, &current.state))).await
     }
+}
+
+/// A sharing that is known to have been replaced does not count, or an old disk would keep a true loss from being given up.
+fn may_have_lacked(seat: &Seat, state: &State) -> bool {
+    let lacked = || state.partition(seat.tenure.partition).ok()?.custody(seat.tenure.number)?.lacked(seat.place);
+    let index = seat.index();
+    let may_be_current = |id: &BatchId| index.borrow().get(id.sequence).is_none_or(|saved| saved.sharing == id.name);
+    let may_have = |range: &Range<u64>| {
+        seat.store.has_unavailable(range.clone()).unwrap_or(true)
+            || !seat.store.read_back(range.clone(), may_be_current).is_ok_and(|sound| sound.is_empty())
+    };
+    lacked().is_some_and(|lacked| seat.retired().stored_for(&lacked).as_slice().iter().any(may_have))
 }
 
 impl Seat {

@@ -3,16 +3,21 @@
 use std::fs;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use ledgerline_cli::local::folders;
 use ledgerline_client::files;
-use ledgerline_ledger::{CertifiedSnapshot, Snapshot};
+use ledgerline_committee::SigningKey;
+use ledgerline_ledger::{CertifiedSnapshot, PartitionId, Snapshot};
+use ledgerline_messages::wire;
+use ledgerline_messages::wire::{AskFailing, Secured};
+use ledgerline_sharing::Seed;
 use serde_json::Value;
 
 use crate::books::{Books, await_full_strength, holders};
 use crate::exclusions::exclude;
 use crate::handoffs::{apart_from_the_council, await_no_handoff, leave, names_in};
-use crate::harness::{Cooperative, eventually};
+use crate::harness::{Cooperative, DEADLINE, eventually, in_time};
 
 fn partition(network: &Cooperative) -> Value {
     network.status()["partitions"][0].take()
@@ -194,6 +199,36 @@ fn nor_can_they_once_a_member_is_stopped_to_have_its_disk_mended() {
     eventually("they say so", || holders(&network, &partition(&network)) == [0]);
     network.kill(&[3]);
     exclude(&network, ["--lost", "0"]).fails(3, "have only just gone silent");
+}
+
+/// The log is stopped, so that the moment lasts.
+#[tokio::test(flavor = "multi_thread")]
+async fn nor_between_a_disks_recovery_and_the_logs_hearing_of_it() {
+    let (network, _) = apart_from_the_council(4..8, 100);
+    let [mend, ..] = [4, 5, 6, 7].map(|index| stop_and_fail_reads(&network, index));
+    network.restart();
+    eventually("they say so", || holders(&network, &partition(&network)).is_empty());
+    let client = network.home().client(&SigningKey::new(&Seed::fresh()));
+    let state = in_time("the client is ready", client.catch_up()).await.state.clone();
+    let (endpoint, member) = (client.follower().endpoint(), folders(network.dir()).unwrap()[4].peer().unwrap());
+    let claim = Secured { era: state.era(), position: state.position() };
+    in_time("it has its claim on disk", async {
+        while !wire::call(endpoint, member, claim, DEADLINE).await.is_ok_and(|has| has) {}
+    })
+    .await;
+
+    network.kill(&network.running());
+    mend();
+    network.local("start", "4");
+    let mut answers = Vec::new();
+    in_time("it has answered for a while", async {
+        while answers.len() < 20 {
+            answers.extend(wire::call(endpoint, member, AskFailing(PartitionId(0)), DEADLINE).await);
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    })
+    .await;
+    assert_eq!(answers, [true; 20]);
 }
 
 #[test]
