@@ -85,7 +85,12 @@ function filed(answer: Rows): Lines {
   ];
 }
 
-/** The same with each column's unit, and a row for each withheld cell. Its keys need not be columns, so they have one of their own. */
+function without(cells: Value[][], others: Value[][] = []) {
+  const texts = new Set(others.map((keys) => JSON.stringify(keys)));
+  return cells.filter((keys) => !texts.has(JSON.stringify(keys)));
+}
+
+/** The same with each column's unit, and a row for each withheld cell that was asked for. Its keys need not be columns, so they have one of their own. */
 function inFull(answer: Rows): Lines {
   const [header, ...rows] = filed(answer);
   const measured = [...answer.units.keys()].filter((column) => answer.units[column]);
@@ -94,7 +99,11 @@ function inFull(answer: Rows): Lines {
   return [
     [...header, ...measured.map((column) => `unit(${header[column]})`), "withheld_cell"],
     ...rows.map((row) => [...row, ...units, null]),
-    ...answer.withheld.map((keys) => [...blank, ...units, keys.map((key) => key ?? "NULL").join(", ")]),
+    ...without(answer.withheld, answer.withheld_unasked).map((keys) => [
+      ...blank,
+      ...units,
+      keys.map((key) => key ?? "NULL").join(", "),
+    ]),
   ];
 }
 
@@ -138,10 +147,7 @@ function Cells(answer: Shown) {
   );
   const isCharted = rows.length > 1 && key_columns.length > 0 && numbers.length > 0;
   const beyond = answer.withheld_beyond ?? [];
-  const explained = new Set(
-    [...small, ...beyond, ...(answer.withheld_unasked ?? [])].map((keys) => JSON.stringify(keys)),
-  );
-  const thin = withheld.filter((keys) => !explained.has(JSON.stringify(keys)));
+  const thin = without(withheld, [...small, ...beyond, ...(answer.withheld_unasked ?? [])]);
   return (
     <>
       {isCharted && <Bars answer={answer} numbers={numbers} texts={cells} />}
