@@ -34,6 +34,7 @@ One file for each decision: the problem, the options that were tried, their numb
 - [`saved_at`](saved-at.md): a public date, by which a job can skip old rows
 - [A withdrawal and a file happen in one order, however long a device stops](withdrawals-in-order.md): an empty upload gives notice of a withdrawal, and no outcome rests on a timer
 - [Testing large uploads beside the batches](testing-large-uploads.md): a large upload is tested in stretches, so that small ones go on
+- [Receipts beside members that pause](receipts-beside-pauses.md): a driver asks three members for its count, so that no silent one holds it up
 
 ## Drivers' files
 

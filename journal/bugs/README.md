@@ -14,7 +14,6 @@ those that are open, and [an earlier table](../earlier-figures.md#what-the-fixes
 - [AS7. The time zones are out of date](AS7-old-time-zones.md)
 - [MD3. A withdrawal's notice loses its date in the archive](MD3-a-retired-notice-has-no-date.md)
 - [PY2 to PY4. What the tests of links and of totals leave, and what they cost](PY2-PY4-what-the-test-of-links-leaves.md)
-- [RP1. Restarts amid the test of a large upload strand it](RP1-restarts-strand-a-large-upload.md)
 
 ## Partly fixed
 
@@ -70,7 +69,6 @@ those that are open, and [an earlier table](../earlier-figures.md#what-the-fixes
 - [Several coordinators of one task made their plans at once](rivals-plan-at-once.md)
 - [FS1. Nodes passed 1 GB in a storm](FS1-nodes-over-a-gigabyte.md)
 - [FJ1 to FJ9. The rebuilt importer dropped money, overrode a no, and refused clean files](FJ1-FJ9-the-rebuilt-importer.md)
-- [MD2. Shares on failing disks could be given up once those nodes were stopped to be mended](MD2-stopped-to-be-mended.md)
 - [PY1. An approved covariance of drivers' totals still gave one driver's trip](PY1-covariance-gives-a-trip.md)
 
 ## Fixed
@@ -443,3 +441,6 @@ those that are open, and [an earlier table](../earlier-figures.md#what-the-fixes
 - [`group indexed-rows` drops a pack that is the last copy of its trips](last-pack-dropped-by-indexed-rows.md)
 - [LM1 to LM4, HC1. Repairs took slowness for lying, and answered it with more load](LM1-LM4-slowness-taken-for-lying.md)
 - [MD1. Fragments whose reading had failed counted as gone, and a sound archive was given up](MD1-fragments-that-gave-errors.md)
+- [MD2. Shares on failing disks could be given up once those nodes were stopped to be mended](MD2-stopped-to-be-mended.md)
+- [PG50. The page's full file called cities withheld that the question had left out](PG50-unasked-cities-as-withheld.md)
+- [RP1. Restarts amid the test of a large upload strand it](RP1-restarts-strand-a-large-upload.md)
