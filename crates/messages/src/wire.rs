@@ -57,6 +57,8 @@ pub enum Message {
     Rate(u64),
     /// Within a committee that is testing a large upload.
     Passed(Passed),
+    /// The sender has lately lost so many thousandths of its time to pauses.
+    Pauses(u16),
 }
 
 /// How much of a large upload the sender knows to be valid.

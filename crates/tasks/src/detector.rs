@@ -13,7 +13,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use ledgerline_client::is_current;
 use ledgerline_committee::{Class, Committee, PublicKey, SuspectList, USUAL_RATE};
-use ledgerline_ledger::{Seats, State};
+use ledgerline_ledger::{Custody, Seats, State};
 use ledgerline_messages::wire;
 use ledgerline_messages::wire::{Message, Probe};
 use ledgerline_node_core::{Node, NodeError};
@@ -21,6 +21,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::lock;
+use crate::pauses::Pauses;
 use crate::timing::{Lags, Scope};
 
 /// Time is counted in these, so that a pause of this node's own counts for little.
@@ -41,6 +42,8 @@ pub type Neighbours = fn(&State, PublicKey, bool) -> Vec<PublicKey>;
 
 /// What a node knows of its peers' silences.
 pub struct Detector {
+    /// What each says of its own pauses.
+    pub pauses: Pauses,
     node: Arc<Node>,
     suspect_list: SuspectList,
     lags: Arc<Lags>,
@@ -72,7 +75,8 @@ struct Record {
 impl Detector {
     pub(crate) fn new(node: Arc<Node>, suspect_list: SuspectList, lags: Arc<Lags>) -> Arc<Self> {
         let (peers, suspects, changed) = Default::default();
-        Arc::new(Self { node, suspect_list, lags, peers, suspects, changed })
+        let pauses = Pauses::new(node.clone(), suspect_list.clone());
+        Arc::new(Self { pauses, node, suspect_list, lags, peers, suspects, changed })
     }
 
     /// Notes that bytes have come from a node.
@@ -170,7 +174,14 @@ impl Detector {
         tokio::select! {
             never = self.probe_by_turns() => never,
             never = self.probe_during_jobs(neighbours) => never,
+            never = self.pauses.run(|| self.fellows(&self.node.replica().current().state), || self.last_heard_in_job()) => never,
         }
+    }
+
+    /// When bytes last came from any fellow, if a job is under way. They then come all the time.
+    fn last_heard_in_job(&self) -> Option<Instant> {
+        let state = &self.node.replica().current().state;
+        self.has_job(state).then(|| self.fellows(state).iter().filter_map(|id| self.heard(id)).max())?
     }
 
     /// Comes round to each fellow four times in a grace period.
@@ -230,9 +241,17 @@ impl Detector {
 
     /// A slow node is probed less often, or probes would fill a narrow line.
     fn is_quiet(&self, id: &PublicKey) -> bool {
-        let is_recent =
-            |record: &Record| record.heard.is_some_and(|heard| heard.elapsed() < FELLOWS * TICK.max(record.round_trip));
+        let is_spared = self.is_spared(id);
+        let period = |record: &Record| FELLOWS * if is_spared { TICK } else { TICK.max(record.round_trip) };
+        let is_recent = |record: &Record| record.heard.is_some_and(|heard| heard.elapsed() < period(record));
         !lock(&self.peers).get(id).is_some_and(is_recent)
+    }
+
+    /// Whether a node's late answers come of pauses that are not to be waited out, and so earn it no patience.
+    fn is_spared(&self, id: &PublicKey) -> bool {
+        let current = self.node.replica().current();
+        let is_spared = |(_, custody, _): (_, &Custody, _)| self.suspect_list.is_better_spared(&custody.committee, id);
+        self.suspect_list.pauses(id) > 0 && current.state.custodies_of(*id).any(is_spared)
     }
 
     fn has_answered(&self, id: &PublicKey) -> bool {
@@ -307,8 +326,10 @@ impl Detector {
         if silence < TICK * PATIENCE_IN_A_JOB {
             return false;
         }
+        let is_spared = self.is_spared(id);
         // A false suspicion costs a job or a rescue some of its timeouts, so the longer those are, the surer it must be.
-        let (lags, peers) = ([Class::Rescue, Class::Job].map(|class| self.lags.all(class)), lock(&self.peers));
+        let classes = [Class::Rescue, Class::Job].into_iter().filter(|_| !is_spared);
+        let (lags, peers) = (Vec::from_iter(classes.map(|class| self.lags.all(class))), lock(&self.peers));
         let time = |id: &PublicKey| {
             peers
                 .get(id)
@@ -318,7 +339,7 @@ impl Detector {
         let mut times = Vec::from_iter(self.fellows(&current.state).iter().map(time));
         times.sort();
         let usual = times.iter().nth_back(times.len() / 3).copied().flatten();
-        silence >= 3 * usual.max(time(id)).unwrap_or_default()
+        silence >= 3 * usual.max(time(id).filter(|_| !is_spared)).unwrap_or_default()
     }
 
     /// Probes all the fellows when one newly fails to answer.

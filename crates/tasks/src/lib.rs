@@ -3,6 +3,7 @@
 mod court;
 pub mod detector;
 mod driver;
+pub mod pauses;
 pub mod quorum;
 mod route;
 mod running;
@@ -259,9 +260,18 @@ impl Tasks {
                     send(&Message::Pouch(key.seal(envelope)));
                 }
             }
-            // It is sent again with each upload that comes, and lists them all.
-            Message::Task(Envelope { task, from, to: place, message: message::Message::Present { serial, .. } }) => {
-                self.node.send_latest(to, class, &message, Digest::of("roll call", &(task, from, place, serial)).0);
+            Message::Task(Envelope {
+                task: id,
+                from,
+                to: place,
+                message: message::Message::Present { serial, .. },
+            }) => {
+                // A coordinator in another committee is no fellow.
+                if task.source().seat_of(to).is_none() {
+                    self.detector.pauses.tell(to);
+                }
+                // It is sent again with each upload that comes, and lists them all.
+                self.node.send_latest(to, class, &message, Digest::of("roll call", &(id, from, place, serial)).0);
             }
             _ => send(&message),
         }
@@ -277,7 +287,7 @@ impl Tasks {
     pub async fn heed_detector(self: Arc<Self>) -> Result<(), NodeError> {
         loop {
             let (suspect, silence) = self.detector.next_suspect().await;
-            self.lose_in(suspect, |route| !route.forbears(silence));
+            self.lose_in(suspect, |route| !route.forbears(&self.suspect_list, &suspect, silence));
         }
     }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use ledgerline_committee::message::Envelope;
-use ledgerline_committee::{PublicKey, Task};
+use ledgerline_committee::{PublicKey, SuspectList, Task};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::Instant;
 
@@ -29,10 +29,14 @@ pub(crate) struct Route {
 }
 
 impl Route {
-    /// Whether it is still better to wait for a member that has been silent for so long. Most silences are a machine's pauses.
-    pub fn forbears(&self, silence: Duration) -> bool {
+    /// Whether it is still better to wait for a member that has been silent for so long. Most silences are a machine's pauses,
+    /// but they add up: one that has told of others has had its due.
+    pub fn forbears(&self, suspect_list: &SuspectList, member: &PublicKey, silence: Duration) -> bool {
+        let committees = [&self.task.committee, self.task.source()];
+        let mut own = committees.into_iter().filter(|committee| committee.seat_of(member).is_some());
+        let is_spared = own.any(|committee| suspect_list.is_better_spared(committee, member));
         let at_stake = self.stake.get().map_or(Duration::ZERO, |since| since.elapsed().saturating_sub(silence));
-        self.is_repair_session || silence < forbearance(at_stake)
+        self.is_repair_session || (!is_spared && silence < forbearance(at_stake))
     }
 }
 

@@ -418,7 +418,10 @@ impl<P: Program> Worker<P> {
                 .for_each(|sender| self.host.suspect_list.forgive(&self.node(sender)));
             self.events.push_back(Event::Inconclusive);
         }
-        self.count_senders(|worker, sender| worker.coordinating.holders.contains(&sender) && worker.is_wanted(sender));
+        self.count_senders(|worker, sender| {
+            let is_only_slow = worker.is_slow(sender) && worker.is_innocent(sender);
+            worker.coordinating.holders.contains(&sender) && (worker.is_wanted(sender) || is_only_slow)
+        });
         // Once every liar has spoilt an attempt, the crew has one only for want of others, and hurrying will not help.
         let excused = if why == Halt::Spoilt { self.allowance() } else { 0 };
         let pause = self.host.timeout * self.coordinating.serial.saturating_sub(excused).min(64);

@@ -51,7 +51,10 @@ impl<P: Program> Worker<P> {
     /// Without one of it the earlier rounds are repeated. So a liar that uses up this wait costs less than one that stays away.
     /// Only the first in turn waits, or each would give way to the next, which would begin to wait anew.
     pub(super) fn wait_for_crew(&self, present: &Present, unheard: &[Place]) -> Duration {
-        let may_return = |place: &&Place| !self.forbearance.gone.contains(place) && !self.lost.contains_key(place);
+        let may_return = |place: &&Place| {
+            let is_gone = self.forbearance.gone.contains(place) || self.lost.contains_key(place);
+            !is_gone && !self.consult(**place, SuspectList::is_very_slow)
+        };
         let could_be_made_up = self.shortfalls(present).any(|short| short <= unheard.iter().filter(may_return).count());
         if could_be_made_up && self.turns().first() == Some(&self.me) { self.forbearance.time } else { Duration::ZERO }
     }

@@ -63,9 +63,10 @@ impl<P: Program> Worker<P> {
     ///
     /// Honest members earn a strike now and then, while known laggards are in no crew and earn none. So laggards come last
     /// at first. But liars can get the honest marked, so in the end strikes decide.
-    pub(super) fn distrust(&self, place: Place) -> (bool, u64, bool) {
-        let (strike, is_laggard) = (self.host.suspect_list.latest_strike(&self.node(place)), self.is_laggard(place));
-        (self.coordinating.serial < DEFERRED && (is_laggard || self.is_barred(place)), strike, is_laggard)
+    pub(super) fn distrust(&self, place: Place) -> (bool, u64, Option<(bool, u16)>) {
+        let (strike, lag) =
+            (self.host.suspect_list.latest_strike(&self.node(place)), self.consult(place, SuspectList::lag));
+        (self.coordinating.serial < DEFERRED && (lag.is_some() || self.is_barred(place)), strike, lag)
     }
 
     /// Whether a sender is worth waiting for, though there are enough without it.
@@ -189,7 +190,7 @@ impl<P: Program> Worker<P> {
         self.host.suspect_list.credit(self.node(plan.coordinator), speakers.map(|place| self.node(place)));
     }
 
-    pub(super) fn consult(&self, place: Place, question: fn(&SuspectList, &Committee, &PublicKey) -> bool) -> bool {
+    pub(super) fn consult<T>(&self, place: Place, question: fn(&SuspectList, &Committee, &PublicKey) -> T) -> T {
         let committee = if self.task.computes(place) { &self.task.committee } else { self.task.source() };
         question(&self.host.suspect_list, committee, &self.node(place))
     }

@@ -27,11 +27,18 @@ struct Opinion {
     absent: BTreeSet<PublicKey>,
     /// The bytes a second that each says it can send.
     rates: BTreeMap<PublicKey, u64>,
+    /// The thousandths of its time that each says it has lately lost to pauses.
+    pauses: BTreeMap<PublicKey, u16>,
     /// The senders of transfers that have been inconclusive since a new liar was last named.
     needed: BTreeSet<PublicKey>,
 }
 
 impl SuspectList {
+    /// A member that loses under so many thousandths of its time is as good as any. One pause of a second comes to about that.
+    pub const FEWEST_PAUSES: u16 = 32;
+    /// With so many, a round beside it takes longer than that round and the one before it do without it.
+    const MOST_PAUSES: u16 = 450;
+
     /// Notes a checked verdict on a node, which is also a strike.
     pub fn name(&self, node: PublicKey) {
         let number = self.strike(node);
@@ -51,7 +58,7 @@ impl SuspectList {
 
     /// Whether a member has been far later than most of its committee, or is bound to be.
     pub fn is_laggard(&self, committee: &Committee, node: &PublicKey) -> bool {
-        self.is_slow(committee, node) || self.opinion().lateness.stands_out(committee, node)
+        self.lag(committee, node).is_some()
     }
 
     /// Takes a node's word on how many bytes a second it can send.
@@ -64,16 +71,48 @@ impl SuspectList {
         self.opinion().rates.get(node).map_or(USUAL_RATE, |&rate| rate.min(USUAL_RATE))
     }
 
-    /// Whether a member's line has under two thirds of the usual one, and of those of 2t+1 of its committee, as at most t can.
-    /// Without t such members the others have half as much again to send, which is still quicker.
-    /// A liar's word can make only itself so, or a member that t+1 honest ones outdo.
-    pub fn is_slow(&self, committee: &Committee, node: &PublicKey) -> bool {
-        self.is_outdone(committee, self.rate(node) * 3 / 2)
+    /// Takes a node's word on the thousandths of its time that it has lately lost to pauses.
+    pub fn note_pauses(&self, node: PublicKey, thousandths: u16) {
+        self.opinion().pauses.insert(node, thousandths);
     }
 
-    /// Whether it has under half. Measured rates swing by a third, so no work is thrown away for less.
+    /// What a node has last said of those.
+    pub fn pauses(&self, node: &PublicKey) -> u16 {
+        self.opinion().pauses.get(node).copied().unwrap_or(0)
+    }
+
+    /// Whether a member is slow by its own word, on which all agree. It keeps pausing, or its line has under two thirds of the usual
+    /// one, and of those of 2t+1 of its committee. Without t such members the others have half as much again to send, which is still quicker.
+    /// A liar's word can make only itself so, or a member that honest ones outdo.
+    pub fn is_slow(&self, committee: &Committee, node: &PublicKey) -> bool {
+        self.is_outdone(committee, self.rate(node) * 3 / 2) || self.keeps_pausing(committee, node)
+    }
+
+    /// Whether its line has under half, or it pauses a lot. Measured rates swing by a third, so no work is thrown away for less.
     pub(super) fn is_very_slow(&self, committee: &Committee, node: &PublicKey) -> bool {
-        self.is_outdone(committee, self.rate(node) * 2)
+        let pauses_a_lot = self.pauses(node) >= Self::MOST_PAUSES && self.keeps_pausing(committee, node);
+        self.is_outdone(committee, self.rate(node) * 2) || pauses_a_lot
+    }
+
+    /// Whether a member loses over twice the time that half of its committee do, and is among the t that lose most.
+    fn keeps_pausing(&self, committee: &Committee, node: &PublicKey) -> bool {
+        let own = self.pauses(node);
+        let others = || committee.members.iter().map(|member| (self.pauses(&member.id), member.id));
+        own >= Self::FEWEST_PAUSES
+            && others().filter(|other| other.0 < own / 2).count() >= committee.n().div_ceil(2)
+            && others().filter(|&other| other > (own, *node)).count() < committee.t()
+    }
+
+    /// Whether a member keeps pausing, and there is a crew without the likes of it. Its next pause is then not waited out.
+    pub fn is_better_spared(&self, committee: &Committee, node: &PublicKey) -> bool {
+        let reliable = committee.members.iter().filter(|member| self.is_reliable(committee, &member.id));
+        self.keeps_pausing(committee, node) && reliable.count() >= committee.quorum()
+    }
+
+    /// Orders laggards, the better first. Those who are slow only by their word are at least not known to stall.
+    pub(super) fn lag(&self, committee: &Committee, node: &PublicKey) -> Option<(bool, u16)> {
+        let is_late = self.opinion().lateness.stands_out(committee, node);
+        (is_late || self.is_slow(committee, node)).then(|| (is_late, self.pauses(node)))
     }
 
     fn is_outdone(&self, committee: &Committee, bar: u64) -> bool {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::{Ailment, Dice, Query, SECOND, Scenario, Step};
 use crate::corrupt::Kind;
 
-const AILMENTS: [Ailment; 8] = [
+const AILMENTS: [Ailment; 9] = [
     Ailment::Stopped,
     Ailment::Pausing(2200, 500),
     Ailment::Starved,
@@ -14,12 +14,14 @@ const AILMENTS: [Ailment; 8] = [
     Ailment::Pausing(3000, 9000),
     Ailment::Crowded(40),
     Ailment::Narrow(10_000),
+    Ailment::Dropping(2200, 2000),
 ];
 
 impl Scenario {
-    /// The seed's last digit picks the ailment, and an 8 or 9 none. With an even digit before that t members have it, and otherwise two.
+    /// The seed's last digit picks the ailment, and a 9 none. With an even digit before that t members have it, and otherwise two.
     ///
-    /// It begins in the second round of the scan of the phase "onset", and ends a minute before the phase "cured".
+    /// It begins in the second round of the scan of the phase "onset", and ends two minutes before the phase "cured". Liars lie throughout,
+    /// so all nodes are restarted before each job, and know nothing of them.
     pub(super) fn slow_members(
         liar: Option<Kind>,
         seats: usize,
@@ -35,7 +37,8 @@ impl Scenario {
         let work = |scenario: &mut Self, phase, first_driver: usize| {
             scenario.next(SECOND * 5, [Step::Phase(phase)]);
             for (driver, query) in (first_driver..).zip([Query::Medians, Query::Slope, Query::Sixteenths]) {
-                scenario.next(Duration::ZERO, ask(query));
+                let restarts = (0..seats).filter(|_| liar.is_some()).flat_map(|it| [Step::Kill(it), Step::Start(it)]);
+                scenario.next(Duration::ZERO, restarts.chain(ask(query)));
                 scenario.next(SECOND, [Step::Contribute { driver, trips: 12, repeats: 0 }, Step::Settle]);
             }
         };
@@ -47,7 +50,7 @@ impl Scenario {
         work(&mut scenario, "ailing", 200_000);
         scenario
             .next(Duration::ZERO, chosen.iter().map(|&node| Step::Afflict(node, None)).chain([Step::Phase("rest")]));
-        scenario.next(SECOND * 60, [Step::Phase("cured")].into_iter().chain(ask(Query::Medians)));
+        scenario.next(SECOND * 120, [Step::Phase("cured")].into_iter().chain(ask(Query::Medians)));
         scenario
     }
 }
