@@ -118,11 +118,12 @@ impl Post {
         let (committee, tenure) = (custody.committee.clone(), custody.tenure);
         let place = committee.seat_of(&work.node.id()).expect("the log gave the node this seat");
         let ((uncut, rows, partial_sums, results), is_heir) = (Default::default(), tenure != partition.tenure);
+        let excuses = Excuses::new(committee.clone(), work.tasks.suspect_list().clone()).into();
         Arc::new(Self {
             work,
             partition: partition.id,
             tenure,
-            excuses: Excuses::new(&committee).into(),
+            excuses,
             crews: Arc::default(),
             stopwatch,
             committee,
