@@ -141,7 +141,7 @@ impl<P: Program> Worker<P> {
     ///
     /// Its coordinator starts again without them, and strikes nobody. It does so only once for each liar that there could
     /// be, so that on a slow network some attempt is given its full time. One pause can make a laggard, so any that its job
-    /// [bears](Self::forbear) is waited out first.
+    /// [bears](Self::forbear) is waited out first. A laggard may have an excuse, but not one that is very slow by its own word.
     pub(super) fn lose_patience(&mut self, coordinator: Place, now: Duration) {
         let Some(run) = self.following.get(&coordinator).and_then(|following| following.run.as_ref()) else { return };
         let (Vigil { began, lost, disowned, .. }, plan) = (&run.vigil, &run.attempt.setting.plan);
@@ -153,15 +153,12 @@ impl<P: Program> Worker<P> {
         let is_replaceable = |&place: &Place| {
             let has_others =
                 !self.task.computes(place) || others(plan.members(&self.task)) >= self.task.committee.quorum();
-            has_others && self.is_laggard(place)
+            let has_excuse = run.attempt.has_excuse() && !self.consult(place, SuspectList::is_very_slow);
+            has_others && self.is_laggard(place) && !has_excuse
         };
         let is_own = coordinator == self.me;
         let is_hopeless = match is_own {
-            true => {
-                plan.serial + 1 < self.allowance()
-                    && !run.attempt.has_excuse()
-                    && run.attempt.holding_up(|_| false).iter().any(is_replaceable)
-            }
+            true => plan.serial + 1 < self.allowance() && run.attempt.holding_up(|_| false).iter().any(is_replaceable),
             false => self.is_laggard(coordinator) || self.coordinates_badly(coordinator),
         };
         let run = self.following.get_mut(&coordinator).and_then(|following| following.run.as_mut());
