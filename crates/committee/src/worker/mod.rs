@@ -210,6 +210,7 @@ impl<P: Program> Worker<P> {
             next = next.min(self.watch(coordinator, now, start).unwrap_or(next));
             next = next.min(self.mark_late(coordinator, busy_since, now).unwrap_or(next));
             self.lose_patience(coordinator, now);
+            self.withdraw(coordinator);
             next = next.min(self.evict(coordinator).unwrap_or(next));
             next = next.min(self.reconsider(coordinator).unwrap_or(next));
         }

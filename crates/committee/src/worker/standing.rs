@@ -173,6 +173,17 @@ impl<P: Program> Worker<P> {
         self.follow_up(coordinator);
     }
 
+    /// Ends a slow member's own attempt once another's has served it. The crew would else go on with it between its pauses.
+    pub(super) fn withdraw(&mut self, coordinator: Place) {
+        if coordinator == self.me && self.coordinating.is_stopped() && self.is_slow(self.me) {
+            let own = self.following.get_mut(&coordinator).and_then(|following| following.run.as_mut());
+            if let Some(run) = own.filter(|run| run.attempt.is_running()) {
+                run.attempt.halt(Halt::Spoilt);
+                self.follow_up(coordinator);
+            }
+        }
+    }
+
     /// `None` while somebody may yet finish this member's last attempt. Then each member that is still owed a parcel in it,
     /// with the dealer that owes it. Those dealers have been struck.
     pub fn aftermath(&self) -> Option<Vec<(Place, Place)>> {
