@@ -107,6 +107,11 @@ impl<O: Send> Attempt<O> {
         self.has_reached(1) && self.debts().is_empty()
     }
 
+    /// Those whose shares have come in its last opening. That waits only for the first 2t+1.
+    pub fn prompt_openers(&self) -> impl Iterator<Item = Place> {
+        self.steps.iter().rfind(|step| step.round.purpose.opens()).into_iter().flat_map(|step| &step.heard).copied()
+    }
+
     /// The speakers that this member has not heard in its current step.
     fn awaited(&self) -> Vec<Place> {
         self.steps.last().filter(|_| self.is_running()).map_or_else(Vec::new, |current| current.missing())

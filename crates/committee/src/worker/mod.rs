@@ -11,6 +11,7 @@ mod doubts;
 mod left_out;
 mod loss;
 mod marks;
+mod probation;
 mod ration;
 mod standing;
 mod suspect_list;
@@ -456,7 +457,7 @@ impl<P: Program> Worker<P> {
         match effects.ending {
             Some(Ok((name, output))) => {
                 self.coordinating.make_do(coordinator, coordinator == self.me);
-                self.credit(&setting.plan);
+                self.credit(coordinator);
                 self.notify_left_out(&setting.plan);
                 self.following.entry(coordinator).and_modify(|it| it.ration.spend(self.now, self.host.timeout));
                 self.events.push_back(Event::Done { name, coordinator, output });

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use super::{DEFERRED, STALL, SuspectList, Worker};
-use crate::{Committee, Grant, Halt, Place, Plan, Program, PublicKey};
+use crate::{Committee, Grant, Halt, Place, Program, PublicKey};
 
 /// How many times as much a wait counts when its cause has no excuse.
 const INEXCUSABLE: f32 = 3.0;
@@ -192,8 +192,13 @@ impl<P: Program> Worker<P> {
         (run.waited >= STALL).then(debts)
     }
 
-    /// Credits a successful attempt's coordinator, and each member that it had to wait for.
-    pub(super) fn credit(&self, plan: &Plan) {
+    /// Credits a successful attempt's coordinator, each member that it had to wait for, and any other that was prompt.
+    pub(super) fn credit(&self, coordinator: Place) {
+        let Some(run) = &self.following[&coordinator].run else { return };
+        let (plan, committee) = (&run.attempt.setting.plan, &self.task.committee);
+        for place in run.attempt.prompt_openers().filter(|&place| self.task.computes(place)) {
+            self.host.suspect_list.note_promptness(committee, self.node(place));
+        }
         let speakers = plan.crew(&self.task).into_iter().chain(plan.senders(&self.task));
         self.host.suspect_list.credit(self.node(plan.coordinator), speakers.map(|place| self.node(place)));
     }

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use super::marks::Marks;
+use super::probation::Probations;
 use crate::{Committee, PublicKey, USUAL_RATE};
 
 /// Who has been slow, absent or named. A node keeps one for all its tasks; clones share it.
@@ -24,6 +25,7 @@ struct Opinion {
     lateness: Marks,
     /// How long each node's turns have come to nothing. It costs a node only its turns.
     waste: Marks,
+    probations: Probations,
     absent: BTreeSet<PublicKey>,
     /// The bytes a second that each says it can send.
     rates: BTreeMap<PublicKey, u64>,
@@ -148,6 +150,7 @@ impl SuspectList {
     pub(super) fn strike(&self, node: PublicKey) -> u64 {
         let opinion = &mut *self.opinion();
         opinion.count += 1;
+        opinion.probations.restart(&node);
         opinion.strikes.insert(node, opinion.count);
         opinion.count
     }
@@ -166,6 +169,17 @@ impl SuspectList {
         let mut opinion = self.opinion();
         opinion.waste.credit(coordinator);
         speakers.for_each(|node| opinion.lateness.credit(node));
+    }
+
+    /// Notes that a member has been prompt, and forgives it all but a verdict once it has been so often enough.
+    pub(super) fn note_promptness(&self, committee: &Committee, node: PublicKey) {
+        let Opinion { strikes, named, lateness, waste, probations, .. } = &mut *self.opinion();
+        let is_marked = lateness.stands_out(committee, &node) || waste.stands_out(committee, &node);
+        if !named.contains_key(&node) && probations.serve(node, is_marked || strikes.contains_key(&node)) {
+            strikes.remove(&node);
+            lateness.clear(&node);
+            waste.clear(&node);
+        }
     }
 
     /// Clears all that could keep a sender out of a plan, since one that is left out has no way to earn its place back.
