@@ -92,15 +92,21 @@ impl<P: Program> Worker<P> {
         let is_short = (0..n).filter(counts).count() < self.task.committee.quorum()
             || (n < places && (n..places).filter(counts).count() < self.program.fewest_holders(self.task.source()));
         let wants_everybody = !unheard.is_empty() && self.program.wants_everybody();
+        let is_first_of_a_job = self.coordinating.serial == 0 && self.program.sole_coordinator().is_none();
         let grace = |&place: &Place| match (self.is_reliable(place) || self.is_needed(place), is_short) {
             _ if !self.host.suspect_list.is_expected(&self.node(place)) => Duration::ZERO,
             (true, true) => timeout * (STALL + 1),
             (true, false) if wants_everybody => timeout * 3,
+            // A sender loses nothing by being left out, and is needed only if a liar spoils the first attempt.
+            (true, false) if is_first_of_a_job && !self.task.computes(place) => timeout / 8,
             (true, false) | (false, true) => timeout / 2,
-            (false, false) if wants_everybody || awaits_crew => timeout / 2,
+            (false, false) if wants_everybody => timeout / 2,
+            (false, false) if awaits_crew && !self.consult(place, SuspectList::is_very_slow) => timeout / 2,
             // A whole load is dealt again for a receiver that is left out of one of its parts.
             (false, false) if self.program.sole_coordinator().is_some() && self.task.computes(place) => timeout / 2,
-            (false, false) if self.program.is_chunk() => timeout / 8,
+            (false, false) if self.program.is_chunk() && !self.consult(place, SuspectList::is_better_spared) => {
+                timeout / 8
+            }
             (false, false) => timeout / 64,
         };
         unheard.iter().map(grace).max().unwrap_or_default()
