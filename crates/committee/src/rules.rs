@@ -215,5 +215,7 @@ features! {
         LateRuns,
         /// A job that waits for a rescue gives up its place.
         Deferrals,
+        /// A handoff's progress is weighed by its batches' sizes.
+        WeighedHandoffs,
     }
 }

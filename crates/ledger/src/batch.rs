@@ -8,6 +8,9 @@ use ledgerline_sharing::Digest;
 
 use crate::{PartitionId, Position, Ranges, Seats, Span, Statement};
 
+/// A run's header and its part of a seal take as long to hand over as so many rows.
+const ROWS_OF_A_RUN: u128 = 5;
+
 /// All that is public about an upload.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Upload {
@@ -79,11 +82,14 @@ pub struct Extent {
 }
 
 impl Extent {
+    /// How many rows would take as long to hand over. No batch counts for nothing.
+    pub(crate) fn to_hand_over(self) -> u64 {
+        self.rows.saturating_add(self.logbooks.saturating_mul(ROWS_OF_A_RUN as u64)).max(self.batches)
+    }
+
     /// What it counts for against a partition's bound: its rows, or more if their runs are short. The risk of loss goes by the time
     /// that a handoff takes, and each run adds a header and a key to that.
     pub fn bulk(self) -> u64 {
-        /// Those take as long to hand over as so many rows.
-        const ROWS_OF_A_RUN: u128 = 5;
         /// The rows of two uploads of twelve trips, for which the default bound was worked out.
         const TWO_USUAL_RUNS: u128 = 27;
         /// So many are too few to matter.

@@ -131,9 +131,9 @@ impl Partition {
         self.incoming().unwrap_or(self)
     }
 
-    /// Whether a committee has had over half of the batches.
+    /// Whether a committee has had over half of all that is stored.
     pub fn is_past_halfway(&self, custody: &Custody) -> bool {
-        2 * self.retired.weigh(custody.unshared()) < self.retired.weigh(&(0..self.extent.batches).into())
+        2 * self.weigh(custody.unshared()) < self.weigh(&(0..self.extent.batches).into())
     }
 
     /// Whether a handoff has stood still for too long, or crawls. Members may answer every registration and yet receive nothing,
@@ -203,10 +203,9 @@ impl Partition {
     /// Whether 2t+1 of the sitting committee have most of some batches, and the rest can be had. Top-ups then have it running jobs long
     /// before the next could, and it gets none once it is unseated. If liars only claim as much, the handoff sticks and is drawn again.
     fn can_catch_up(&self, batches: &Ranges, roster: &Roster) -> bool {
-        let (committee, all) = (&self.committee, self.retired.weigh(batches));
-        let has_most = |&seat: &usize| {
-            self.lacked(seat).is_some_and(|lacked| 2 * self.retired.weigh(&batches.without(&lacked)) > all)
-        };
+        let (committee, all) = (&self.committee, self.weigh(batches));
+        let has_most =
+            |&seat: &usize| self.lacked(seat).is_some_and(|lacked| 2 * self.weigh(&batches.without(&lacked)) > all);
         self.succession.redraws == 0
             && roster.serving(committee).without(self.resigned).iter().filter(has_most).count() >= committee.quorum()
             && !self.scarce(committee.t() + 1, |it| roster.serving(it)).meets(batches)

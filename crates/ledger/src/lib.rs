@@ -58,6 +58,7 @@ mod sample;
 mod schedule;
 mod series;
 mod signed;
+mod sizes;
 mod slots;
 mod small_cities;
 mod snapshot;

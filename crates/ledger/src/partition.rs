@@ -112,6 +112,8 @@ pub struct Partition {
     pub(crate) summaries: crate::summary::Summaries,
     #[borsh(skip)]
     pub(crate) archive: crate::archive::Archive,
+    #[borsh(skip)]
+    pub(crate) sizes: crate::sizes::Sizes,
 }
 
 impl Deref for Partition {
@@ -145,6 +147,7 @@ impl Partition {
             packing: Packing::default(),
             summaries: Default::default(),
             archive: Default::default(),
+            sizes: Default::default(),
         }
     }
 

@@ -58,7 +58,8 @@ impl Partition {
     }
 
     /// Whether a handoff goes on although its incoming committee has lost so many. Other members would need all dealt
-    /// afresh, so one that is past halfway and has a member to spare takes its seat first, and is repaired from there.
+    /// afresh, so one that is past halfway and has a member to spare takes its seat first, and is repaired from there. That relieves
+    /// the sitting committee sooner, and makes the partition whole later. journal/keeping-what-has-moved.md weighs other points than half.
     ///
     /// So does one that has been begun anew already, while it has a quorum. Or else a member group with many nodes, which wins
     /// back every seat that it gives up, could see to it that none ever ends. That does not hold at a draw that `renews`, since

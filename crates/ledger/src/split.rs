@@ -103,6 +103,7 @@ impl Partition {
         let upper = Extent { batches, ..self.extent.each(lower, u64::saturating_sub) };
         (self.range, self.extent) = (low, lower);
         self.packing.rows /= 2;
+        self.sizes.halve();
         let [below, above] = self.retiring.halves();
         self.retiring = below;
         Self { id, range: high, extent: upper, retiring: above, ..self.clone() }

@@ -329,13 +329,16 @@ impl State {
     }
 
     fn save(&mut self, network: &Network, now: Moment, attested: &Dated<Batch>) -> Result<Filing, Rejection> {
-        let (batch, at) = (&attested.statement, self.next());
+        let (batch, at, weighs) = (&attested.statement, self.next(), self.has(Feature::WeighedHandoffs));
         let partition = self.partition_mut(batch.partition)?;
         if batch.tenure != partition.tenure {
             return Err(Rejection::NotTheSuccessor);
         }
         let signers = attested.verify(network, &partition.committee, now.time_ms)?;
         partition.save(at, batch, signers)?;
+        if weighs {
+            partition.sizes.add(batch.extent());
+        }
         let present = self.present(network, now);
         let counted = self.note_uploads(network, batch);
         self.note_sampled_drivers(network, batch);

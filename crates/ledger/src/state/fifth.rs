@@ -30,17 +30,22 @@ impl State {
         self.mend_slots();
         self.recall_earlier_versions();
         self.drop_stale_figures();
+        self.partitions.iter_mut().map(Arc::make_mut).for_each(|partition| partition.sizes.add(partition.extent));
     }
 
     pub(super) fn write_fifth(&self, writer: &mut impl Write) -> io::Result<()> {
         crate::sparse::write(&self.fifth, writer)?;
         crate::sparse::write(&self.jobs.extension.used_up.earlier, writer)?;
+        self.partitions().try_for_each(|partition| partition.sizes.serialize(writer))?;
         self.jobs.write_deferrals(writer)
     }
 
     pub(super) fn read_fifth(&mut self, reader: &mut impl Read) -> io::Result<()> {
         self.fifth = crate::sparse::read(reader)?;
         Arc::make_mut(&mut self.jobs).extension.used_up.earlier = crate::sparse::read(reader)?;
+        for partition in &mut self.partitions {
+            Arc::make_mut(partition).sizes = BorshDeserialize::deserialize_reader(reader)?;
+        }
         Arc::make_mut(&mut self.jobs).read_deferrals(reader)
     }
 }

@@ -24,6 +24,7 @@ mod postponing;
 mod prolonging;
 mod proposals;
 mod records;
+mod redraws;
 mod replay;
 mod resolutions;
 mod retries;
