@@ -148,6 +148,7 @@ One file for each decision: the problem, the options that were tried, their numb
 - [Checking the forecast](checking-the-forecast.md): that model against simulations
 - [How much a partition may hold](safe-size.md): uploads are refused before the risk of loss passes 0.1%
 - [Calm repairs](calm-repairs.md): only evidence brings the dearer protocol, and a load has one leader
+- [Keeping what a handoff has moved](keeping-what-has-moved.md): carrying on after a storm makes no partition whole sooner; halfway goes by bytes
 
 ## The archive
 

@@ -70,6 +70,7 @@ those that are open, and [an earlier table](../earlier-figures.md#what-the-fixes
 - [FS1. Nodes passed 1 GB in a storm](FS1-nodes-over-a-gigabyte.md)
 - [FJ1 to FJ9. The rebuilt importer dropped money, overrode a no, and refused clean files](FJ1-FJ9-the-rebuilt-importer.md)
 - [PY1. An approved covariance of drivers' totals still gave one driver's trip](PY1-covariance-gives-a-trip.md)
+- [FS6. A storm undid most handoffs under way](FS6-halfway-by-batches.md)
 
 ## Fixed
 
