@@ -46,7 +46,10 @@ impl<P: Program> Worker<P> {
         let theirs = self.following.get_mut(&member).and_then(|following| following.run.as_mut());
         if let Some(run) = theirs.filter(|run| run.attempt.setting.id == *attempt && run.attempt.is_running()) {
             run.attempt.halt(Halt::Spoilt);
-            self.host.suspect_list.mark_coordinator(self.node(member), GIVING_UP);
+            // One that has stalled has had its marks. With these as well, a single staller would cost an honest coordinator its turn.
+            if run.waited < STALL - 1 {
+                self.host.suspect_list.mark_coordinator(self.node(member), GIVING_UP);
+            }
             return self.follow_up(member);
         }
         let own = self.following.get_mut(&self.me).and_then(|following| following.run.as_mut());
