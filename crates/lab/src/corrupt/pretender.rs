@@ -22,7 +22,7 @@ impl Pretending {
 }
 
 /// Whether a chunk's inputs have what the round before left.
-fn resumes(inputs: &[Input]) -> bool {
+pub(crate) fn resumes(inputs: &[Input]) -> bool {
     inputs.iter().any(|input| input.slot == 1)
 }
 

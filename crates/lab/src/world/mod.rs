@@ -21,6 +21,7 @@ mod promises;
 mod query;
 mod report;
 mod run;
+mod sabotage;
 mod scenario;
 pub mod system;
 mod tap;

@@ -51,6 +51,10 @@ pub struct Counts {
     pub messages: u64,
     pub tasks: usize,
     pub attempts: usize,
+    /// How many of those were crew-only.
+    pub crew_only: usize,
+    /// How many of those went on from what a chunk's last round had kept.
+    pub resumed: usize,
     /// For how long the first partition was seen without a summary.
     pub unsummarised: Duration,
 }
@@ -65,6 +69,8 @@ impl std::ops::Sub for Counts {
             messages: self.messages - earlier.messages,
             tasks: self.tasks - earlier.tasks,
             attempts: self.attempts - earlier.attempts,
+            crew_only: self.crew_only - earlier.crew_only,
+            resumed: self.resumed - earlier.resumed,
             unsummarised: self.unsummarised - earlier.unsummarised,
         }
     }
@@ -81,12 +87,16 @@ impl fmt::Display for Report {
 
 impl fmt::Display for Phase {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let (Counts { time, bytes, messages, tasks, attempts, unsummarised }, name) = (self.counts, &self.name);
+        let (Counts { time, bytes, messages, tasks, attempts, crew_only, resumed, unsummarised }, name) =
+            (self.counts, &self.name);
         write!(
             f,
             "{name}: {time:.1?}, {:.1} MB, {messages} messages, {attempts} attempts at {tasks} tasks",
             bytes as f64 / 1e6
         )?;
+        if crew_only > 0 {
+            write!(f, " ({crew_only} crew-only, {resumed} resumed)")?;
+        }
         if !unsummarised.is_zero() {
             write!(f, "\n    {unsummarised:.1?} without a summary")?;
         }

@@ -19,6 +19,8 @@ use ledgerline_sharing::Digest;
 use super::council::Council;
 use super::kernel;
 use super::models::Models;
+use super::sabotage::{Saboteurs, Spoiling};
+use crate::corrupt::resumes;
 
 /// What the nodes have done.
 #[derive(Default)]
@@ -27,6 +29,8 @@ pub struct Sightings {
     pub messages: u64,
     /// The plans of each task that has had any.
     pub attempts: BTreeMap<Digest, BTreeSet<Digest>>,
+    /// The crew-only ones, and whether each goes on from a chunk's last round.
+    pub crew_only: BTreeMap<Digest, bool>,
     /// The machine that sent the last of them.
     pub coordinator: usize,
     /// By machine, the nodes that its present process has announced a verdict on.
@@ -41,6 +45,7 @@ pub struct Sightings {
     /// `None` while all answer roll calls on time.
     pub lateness: Option<Lateness>,
     pub stall: Stall,
+    pub saboteurs: Saboteurs,
 }
 
 /// Has one of a crew say no more in one crew-only attempt, as if a step of its took very long.
@@ -129,8 +134,11 @@ impl Tap for Watcher {
         sightings.messages += u64::from(!matches!(message, Message::Pouch(_)));
         match message {
             Message::Task(envelope) if sightings.stall.holds_back(envelope) => return false,
+            Message::Task(envelope) if sightings.saboteurs.holds_back(self.machine, envelope) => return false,
             Message::Task(Envelope { task, message: message::Message::Plan(plan), .. }) => {
-                sightings.attempts.entry(*task).or_default().insert(Digest::of("sighted plan", plan));
+                let name = Digest::of("sighted plan", plan);
+                sightings.attempts.entry(*task).or_default().insert(name);
+                sightings.crew_only.extend(plan.is_crew_only().then(|| (name, resumes(plan.sharings()))));
                 sightings.coordinator = self.machine;
             }
             Message::Task(Envelope { message: message::Message::Verdict(verdict), .. }) => {
@@ -160,7 +168,7 @@ impl Tap for Watcher {
     }
 
     fn conduct(&self) -> Arc<dyn Conduct> {
-        self.inner.conduct()
+        Arc::new(Spoiling { machine: self.machine, usual: self.inner.conduct(), sightings: self.sightings.clone() })
     }
 
     fn started(&self, node: &Arc<Node>) {
@@ -172,6 +180,7 @@ impl Tap for Watcher {
         if let Some(lateness) = lock(&self.sightings).lateness.as_mut().filter(|_| task.senders.is_none()) {
             lateness.seats.insert(task.id(), task.committee.n());
         }
+        lock(&self.sightings).saboteurs.note(task);
         self.inner.joined(task, place, keys);
     }
 
