@@ -168,7 +168,8 @@ impl Context {
         Ok(self.transcript)
     }
 
-    pub(crate) fn crew(&self) -> Vec<Place> {
+    /// The members who deal, prove and endorse.
+    pub fn crew(&self) -> Vec<Place> {
         self.setting.plan.crew(self.task())
     }
 

@@ -159,6 +159,11 @@ pub trait Program: Send + Sync + 'static {
         None
     }
 
+    /// Whether a member is worth a turn to coordinate. One that lacks what a crew has kept is not, since it would have that made again.
+    fn has_turn(&self, _member: Place) -> bool {
+        true
+    }
+
     /// Whether it is one of a job's many large tasks, which it is dear to do twice.
     fn is_chunk(&self) -> bool {
         false

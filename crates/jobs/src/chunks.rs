@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use ledgerline_committee::{Context, Fallback, Halt, Input, Place, Program, one_of_each, one_of_each_and_extra};
 use ledgerline_engine::{Chunk, Portion, Round, Summed, Wanted};
-use ledgerline_ledger::Snapshot;
+use ledgerline_ledger::{Seats, Snapshot};
 use ledgerline_store::{BatchId, Error};
 
 use super::crews::Crews;
@@ -50,6 +50,8 @@ pub(super) struct SumChunk {
     pub(crate) excuses: Arc<Excuses>,
     pub(crate) crews: Arc<Crews>,
     pub(crate) fallback: Fallback,
+    /// Those who lack what the round before has kept.
+    pub(crate) outsiders: Seats,
     pub(crate) spill_store: Arc<SpillStore>,
     pub(crate) memory: usize,
     /// The same, if it lacks what the round before left.
@@ -228,6 +230,10 @@ impl Program for SumChunk {
         !matches!(self.cut.portion, Portion::Piece { .. }) && self.excuses.grant(left_out)
     }
 
+    fn has_turn(&self, member: Place) -> bool {
+        !self.outsiders.contains(member)
+    }
+
     fn is_chunk(&self) -> bool {
         true
     }
@@ -248,7 +254,9 @@ impl Program for SumChunk {
     async fn run(&self, cx: &mut Context) -> Result<Self::Output, Halt> {
         if cx.is_idle() {
             self.masks.discard(cx.inputs());
-            return Ok(self.stow(self.crews.follow(cx, &self.round, &self.cut.runs).await?));
+            let summed = self.crews.follow(cx, &self.round, &self.cut.runs).await?;
+            self.crews.note_keepers(cx, &self.round, self.rank);
+            return Ok(self.stow(summed));
         }
         let (batches, ids) = self.held().ok_or(Halt::Abstained)?;
         let mut inputs = cx.inputs().to_vec();
@@ -301,6 +309,8 @@ impl Program for SumChunk {
         } else if let Term::Subtracted = self.cut.term {
             summed.sums = self.round.without_stripes(cx, summed.sums).await?;
         }
-        Ok(self.stow(self.round.share(cx, summed).await?))
+        let summed = self.round.share(cx, summed).await?;
+        self.crews.note_keepers(cx, &self.round, self.rank);
+        Ok(self.stow(summed))
     }
 }

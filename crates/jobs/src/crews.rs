@@ -5,8 +5,11 @@ use std::sync::Mutex;
 
 use ledgerline_committee::{Context, Fallback, Halt, Input};
 use ledgerline_engine::{Round, Run, Summed};
+use ledgerline_ledger::Seats;
 use ledgerline_sharing::Digest;
 
+use super::post::Post;
+use super::slot::Slot;
 use crate::lock;
 
 /// What a member knows of such attempts in one job.
@@ -16,6 +19,8 @@ pub(super) struct Crews {
     fallbacks: Mutex<BTreeMap<u64, Fallback>>,
     /// The results of which it has only the sums.
     followed: Mutex<BTreeSet<Digest>>,
+    /// By the chunk's rank, the crew that alone has its latest columns.
+    keepers: Mutex<BTreeMap<u64, Seats>>,
 }
 
 impl Crews {
@@ -26,6 +31,25 @@ impl Crews {
             lock(&self.followed).insert(cx.awaited_name());
         }
         Ok(summed)
+    }
+
+    /// Notes who will hold what an attempt has kept of a chunk.
+    pub(crate) fn note_keepers(&self, cx: &Context, round: &Round, rank: u64) {
+        let mut keepers = lock(&self.keepers);
+        if cx.is_crew_only() && !round.shares_columns() {
+            keepers.insert(rank, cx.crew().into_iter().collect());
+        } else {
+            keepers.remove(&rank);
+        }
+    }
+
+    /// Who cannot go on from a chunk's last round, as far as this member knows. `before` has what that left it.
+    pub(crate) fn outsiders<O>(&self, post: &Post, rank: u64, before: &Slot<O>) -> Seats {
+        let all = Seats::from_iter(0..post.committee.n());
+        match before.is_empty() {
+            true => before.is_excused().then_some(post.place).into_iter().collect(),
+            false => all.without(lock(&self.keepers).get(&rank).copied().unwrap_or(all)),
+        }
     }
 
     pub(crate) fn fallback(&self, rank: u64) -> Fallback {

@@ -145,7 +145,7 @@ impl<P: Program> Worker<P> {
             return vec![sole];
         }
         let has_turn = |&seat: &Place| self.is_reliable(seat) && !self.is_barred(seat) && !self.coordinates_badly(seat);
-        self.order().filter(has_turn).filter(|&seat| !self.is_slow(seat)).collect()
+        self.order().filter(has_turn).filter(|&seat| !self.is_slow(seat) && self.program.has_turn(seat)).collect()
     }
 
     /// Takes the turn that another has given up. A liar can give its own to everybody, so those ahead have a moment first.
