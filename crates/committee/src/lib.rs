@@ -40,7 +40,7 @@ mod workings;
 
 pub use ballot::{Ballot, Choice, SignedBallot, TwoBallots};
 pub use choice::{one_of_each, one_of_each_and_extra};
-pub use class::{Class, USUAL_RATE, Yielding};
+pub use class::{Class, USUAL_RATE};
 pub use conduct::{Conduct, Honest, Moment};
 pub use context::{Context, Halt};
 pub use fold::{Recipe, Terms};

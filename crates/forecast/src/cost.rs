@@ -1,6 +1,6 @@
 //! Disk and traffic. `docs/reference/sizing.md` says where each constant comes from.
 
-use ledgerline_committee::Yielding;
+use ledgerline_committee::Class;
 use ledgerline_ledger::{Extent, Partition};
 use serde::Serialize;
 
@@ -95,7 +95,7 @@ impl Cost {
         let (parcels, parts) = (sent_for_each(scenario), elements / PART);
         let handoff_bytes = parts * PART * parcels * ELEMENT_BYTES * OVERHEAD;
         let seconds = |busy: f64| {
-            let speeds = Yielding::shares(scenario.link_mbit * 1e6 / 8.0, busy)
+            let speeds = [(1.0 - busy, 1.0), (busy, Class::Repair.share_beside(Class::Job))]
                 .map(|(time, share)| time / seconds_a_part(scenario, share));
             let moving = parts / speeds.iter().sum::<f64>();
             // A newcomer fetches the papers too.

@@ -35,7 +35,6 @@ mod tls;
 mod turnstile;
 mod window;
 mod writer;
-mod yielding;
 
 pub use activity::{Activity, Busy, Spent};
 pub use config::{Cap, Config, Limits, Standing};

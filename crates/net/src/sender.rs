@@ -4,13 +4,14 @@
 //! the kernel or the modem. Turns go by start-time fair queueing (Goyal, Vin and Cheng, 1996): first among classes, by weight,
 //! then evenly among a class's bands of length, and then to each peer in turn. A class or band that sends little waits for one
 //! chunk. Replies count as three more classes, by the caller's standing, so no caller can take more than that share.
-//! The bulk of repairs and background work keeps its class even in a reply, and is [held back](crate::yielding) while a job is sending.
+//! The bulk of repairs and background work keeps its class even in a reply. No turn is withheld while the line is free:
+//! see journal/lines-that-never-idle.md.
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
-use ledgerline_committee::{Class, PublicKey, USUAL_RATE, Yielding};
+use ledgerline_committee::{Class, PublicKey, USUAL_RATE};
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
 
@@ -18,7 +19,6 @@ use crate::frame::{Ack, BANDS, LONGEST_CHUNK, Lane};
 use crate::lag::Lags;
 use crate::outlet::Outlet;
 use crate::rate::{Estimator, ROUND, chunk_at};
-use crate::yielding::Throttle;
 use crate::{Config, lock};
 
 /// Of replies to nodes, clients and strangers.
@@ -41,9 +41,6 @@ struct Line {
     free: Instant,
     /// Since when it has had no rest.
     busy_since: Instant,
-    throttle: Throttle,
-    /// When those who yield may next have a turn, while they are held to a share.
-    free_to_yielders: Instant,
     waiting: Turns<(Weak<Outlet>, Lane)>,
     /// When the turns that wait will next be looked at.
     alarm: Option<Instant>,
@@ -56,8 +53,6 @@ impl Sender {
             estimator: config.liars.map(Estimator::new),
             free: now,
             busy_since: now,
-            throttle: Throttle::new(now),
-            free_to_yielders: now,
             waiting: Turns::default(),
             alarm: None,
         };
@@ -115,12 +110,8 @@ impl Sender {
     /// Returns when to go on, if some are left waiting.
     fn give_turns(&self, line: &mut Line) -> Option<Instant> {
         let (now, rate) = (Instant::now(), self.rate_of(line));
-        let left_to_yielders = rate.and_then(|rate| line.throttle.share(now, rate));
         loop {
-            let are_held = left_to_yielders.is_some() && line.free_to_yielders > now;
-            let Some((share, band)) = line.waiting.next(|share, band| !(are_held && yields(share, band))) else {
-                return line.waiting.next(|_, _| true).map(|_| line.free_to_yielders);
-            };
+            let (share, band) = line.waiting.next()?;
             if line.free > now {
                 // Their windows keep the queue too short for the estimator to see, so their bursts would raise the rate without end.
                 let wants_more = !yields(share, band) || now - line.busy_since >= ROUND;
@@ -129,12 +120,7 @@ impl Sender {
                 }
                 return Some(line.free);
             }
-            if let Some(&class) = Class::ALL.get(share) {
-                line.throttle.note_turn(now, class);
-            }
-            let part = left_to_yielders.filter(|_| yields(share, band));
-            // The least share does not last, and a lag that is foreseen lengthens timeouts for twice as long again.
-            let fraction = line.waiting.fraction_of_one(share) * part.map_or(1.0, |_| Yielding::SHARE);
+            let fraction = line.waiting.fraction_of_one(share);
             let bytes = line.waiting.serve(share, band, |(outlet, lane)| {
                 let Some(outlet) = outlet.upgrade() else { return 0 };
                 let enough = chunk_at(rate.unwrap_or(USUAL_RATE as f64)).min(outlet.longest_turn(lane));
@@ -147,14 +133,10 @@ impl Sender {
                 bytes
             });
             if let Some(rate) = rate {
-                let after = |free: Instant, rate| free.max(now - BURST) + Duration::from_secs_f64(bytes as f64 / rate);
                 if line.free < now - BURST {
                     line.busy_since = now;
                 }
-                line.free = after(line.free, rate);
-                if let Some(part) = part {
-                    line.free_to_yielders = after(line.free_to_yielders, rate * part);
-                }
+                line.free = line.free.max(now - BURST) + Duration::from_secs_f64(bytes as f64 / rate);
             }
         }
     }
@@ -182,8 +164,8 @@ impl<T> Default for Turns<T> {
 }
 
 impl<T> Turns<T> {
-    fn next(&self, may_go: impl Fn(usize, usize) -> bool) -> Option<(usize, usize)> {
-        let is_ready = |share: usize, band: usize| !self.queues[share][band].is_empty() && may_go(share, band);
+    fn next(&self) -> Option<(usize, usize)> {
+        let is_ready = |share: usize, band: usize| !self.queues[share][band].is_empty();
         let share = self.shares.next(|share| (0..BANDS).any(|band| is_ready(share, band)))?;
         Some((share, self.bands[share].next(|band| is_ready(share, band))?))
     }
@@ -237,7 +219,7 @@ mod tests {
     fn saturate(turns: &mut Turns<()>, count: u32) -> [u32; SHARES] {
         let mut served = [0; SHARES];
         for _ in 0..count {
-            let (share, band) = turns.next(|_, _| true).unwrap();
+            let (share, band) = turns.next().unwrap();
             turns.serve(share, band, |()| 16 << 10);
             turns.queues[share][band].push_back(());
             served[share] += 1;
@@ -260,7 +242,7 @@ mod tests {
         for share in 0..SHARES {
             saturate(&mut turns, 100);
             turns.queues[share][0].push_back(());
-            assert_eq!(turns.next(|_, _| true), Some((share, 0)));
+            assert_eq!(turns.next(), Some((share, 0)));
             turns.serve(share, 0, |()| 100);
         }
         turns.queues[Class::Repair as usize][2].push_back(());

@@ -14,7 +14,7 @@ mod tests;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use ledgerline_committee::{Class, USUAL_RATE, Yielding};
+use ledgerline_committee::{Class, USUAL_RATE};
 
 use crate::frame::{Ack, SHORTEST_CHUNK};
 use crate::rate::chunk_at;
@@ -43,14 +43,14 @@ pub(crate) struct Window {
 }
 
 impl Window {
-    /// For one of the links to so many fellows. Drivers wait for uploads, so those have none. A rescue gives way to nothing else.
+    /// For one of the links to so many fellows. Drivers wait for uploads, so those have none.
     pub fn of(class: Class, fellows: usize) -> Option<Self> {
         // The assured parts of a usual line come to less than all of it, or a queue would feed itself.
         let (target_ms, share) = match class {
             Class::Control | Class::Intake => return None,
             Class::Rescue => (40, 0.4),
             Class::Job => (25, 0.5),
-            Class::Repair => (7, Yielding::SHARE),
+            Class::Repair => (7, class.share_beside(Class::Job)),
             Class::Background => (4, 0.05),
         };
         let assured = share * USUAL_RATE as f64 / fellows.max(1) as f64;

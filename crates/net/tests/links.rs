@@ -268,7 +268,7 @@ async fn an_urgent_class_overtakes_a_backlog_which_still_gets_its_share() {
 }
 
 #[tokio::test]
-async fn a_repair_leaves_a_job_more_of_the_line_than_their_weights_would() {
+async fn a_repair_has_a_third_of_a_line_that_a_job_would_fill() {
     let (mut server, capped) =
         (Server::start(Config::default()), Config { upload: 6_250_000.try_into().ok(), ..Config::default() });
     let node = Endpoint::new(&key(NODE), capped, echo().0);
@@ -279,7 +279,7 @@ async fn a_repair_leaves_a_job_more_of_the_line_than_their_weights_would() {
     for _ in 0..60 {
         repairs += usize::from(server.next().await.1[0] == Class::Repair as u8);
     }
-    assert!((1..15).contains(&repairs), "{repairs}");
+    assert!((15..26).contains(&repairs), "{repairs}");
 }
 
 #[tokio::test]

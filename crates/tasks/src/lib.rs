@@ -25,7 +25,7 @@ use ledgerline_committee::message::Envelope;
 use ledgerline_committee::pouch::Pouch;
 use ledgerline_committee::{
     Class, Committee, Conduct, EpochSecret, Host, Keys, Place, Program, PublicKey, Scheduler, SuspectList, Task,
-    WaitingRoom, Worker, Yielding, budget, message,
+    WaitingRoom, Worker, budget, message,
 };
 use ledgerline_ledger::{Seats, Snapshot};
 use ledgerline_messages::wire::Message;
@@ -155,7 +155,7 @@ impl Tasks {
         // Without the key, the committee has been released, and whoever asked for this is about to find out.
         let Some(keys) = self.keys_for(&task, place, is_rescue) else { return running };
         let (timeout, gives_way) = (TIMEOUT * program.leisure(), program.is_chunk() || program.class() > Class::Job);
-        let class = self.class_on_links(&task, program.class());
+        let class = program.class();
         // A part's leisure is for its bytes. If strain multiplied that, its leader would give up before a withholder was found.
         let computing = if is_repair_session && task.senders.is_some() { TIMEOUT } else { timeout };
         let host = Host {
@@ -202,17 +202,6 @@ impl Tasks {
             }
         });
         running
-    }
-
-    /// The repair of a committee that lacks many members gives way to no job.
-    fn class_on_links(&self, task: &Task, class: Class) -> Class {
-        let source = task.source();
-        let is_in_danger = || {
-            let (serving, silent) =
-                (self.node.replica().current().state.roster().serving(source), self.detector.silent(source));
-            source.n() - serving.iter().filter(|&seat| !silent.contains(seat)).count() > Yielding::MOST_LACKING
-        };
-        if class == Class::Repair && is_in_danger() { Class::Rescue } else { class }
     }
 
     /// A sender gets no parcels. So one that has lost its epoch key can do with any in a rescue, until its committee is released.

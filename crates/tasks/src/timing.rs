@@ -73,7 +73,7 @@ impl Lags {
         }
     }
 
-    /// The worst that this node tells others of a repair's links. Background work is held back on purpose, so its lag says nothing of those.
+    /// The worst that this node tells others of a repair's links. Background work gets little of a busy line, so its lag says nothing of those.
     pub fn own(&self) -> Duration {
         self.all(Class::Repair).remove(&self.node.id()).unwrap_or_default()
     }

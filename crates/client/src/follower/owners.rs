@@ -24,7 +24,7 @@ const LATENCY: Duration = Duration::from_secs(1);
 /// Likewise before it is given up. Only a read that fails waits for that, so reads have long.
 const PATIENCE: Duration = Duration::from_secs(15);
 const READERS_PATIENCE: Duration = Duration::from_secs(60);
-/// Links hold back classes from repair down for a while. So such a call has this much longer, as long as its bytes move.
+/// Classes from repair down get little of a busy line. So such a call has this much longer, as long as its bytes move.
 const HELD_BACK: Duration = Duration::from_secs(120);
 /// So many calls to one owner are under way at most, which is half of what it takes from a stranger.
 const TO_ONE: usize = 32;
