@@ -12,6 +12,8 @@ pub enum Class {
     Control,
     /// Testing and saving uploads, for which a driver waits.
     Intake,
+    /// Re-sharing a few batches that members of the sitting committee have missed, for which jobs wait.
+    TopUp,
     /// Re-sharing what too few members hold.
     Rescue,
     /// Answering an analyst.
@@ -24,15 +26,15 @@ pub enum Class {
 
 impl Class {
     /// In order, so that `class as usize` is an index.
-    pub const ALL: [Self; 6] = {
+    pub const ALL: [Self; 7] = {
         use Class::*;
-        [Control, Intake, Rescue, Job, Repair, Background]
+        [Control, Intake, TopUp, Rescue, Job, Repair, Background]
     };
 
     /// Classes that want more than there is share it in these proportions. None is zero, so none starves.
     pub fn weight(self) -> u32 {
         match self {
-            Self::Control | Self::Intake => 32,
+            Self::Control | Self::Intake | Self::TopUp => 32,
             Self::Rescue => 16,
             Self::Job => 8,
             Self::Repair => 4,

@@ -48,7 +48,7 @@ impl Window {
         // The assured parts of a usual line come to less than all of it, or a queue would feed itself.
         let (target_ms, share) = match class {
             Class::Control | Class::Intake => return None,
-            Class::Rescue => (40, 0.4),
+            Class::TopUp | Class::Rescue => (40, 0.4),
             Class::Job => (25, 0.5),
             Class::Repair => (7, class.share_beside(Class::Job)),
             Class::Background => (4, 0.05),

@@ -54,11 +54,12 @@ pub struct Share {
 
 impl Use {
     /// Every one.
-    pub const ALL: [Self; 14] = {
+    pub const ALL: [Self; 15] = {
         use {Class::*, Use::*};
         [
             Work(Control),
             Work(Intake),
+            Work(TopUp),
             Work(Rescue),
             Work(Job),
             Work(Repair),
@@ -79,7 +80,8 @@ impl Use {
         let [floor, room, ceiling] = match self {
             Self::Work(Class::Control) => [0, 16, 16],
             Self::Work(Class::Intake) => [64, 288, 288],
-            Self::Work(Class::Rescue | Class::Repair) => [16, 288, 352],
+            Self::Work(Class::TopUp | Class::Rescue) => [8, 288, 352],
+            Self::Work(Class::Repair) => [16, 288, 352],
             Self::Work(Class::Job) => [48, 448, 544],
             Self::Work(Class::Background) => [8, 96, 128],
             Self::NodeFrames => [32, 256, 256],

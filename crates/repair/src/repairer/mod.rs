@@ -83,7 +83,7 @@ impl Repairer {
         Arc::new(Self {
             seat,
             tasks,
-            urgent_canvass: canvass.of_class(Class::Rescue),
+            urgent_canvass: canvass.of_class(Class::TopUp),
             canvass,
             serving,
             spill_store,
@@ -119,7 +119,7 @@ impl Repairer {
     }
 
     /// Whether some batches are a small top-up of the sitting committee. Members miss new batches all the time, and jobs need holders of
-    /// all. So that goes as a rescue does, and has neither the queues of a handoff nor the waits that those stretch.
+    /// all. So that has a class of its own, with neither the queues of any bulk nor the waits that those stretch.
     fn is_urgent(&self, to: u64, batches: &Ranges) -> bool {
         let current = self.seat.node.replica().current();
         custody_of(&self.seat, &current).is_some_and(|(partition, _)| partition.tenure == to)

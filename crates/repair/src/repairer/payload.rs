@@ -211,7 +211,11 @@ impl Program for Carry {
     type Output = Stowed<Shares>;
 
     fn class(&self) -> Class {
-        if self.is_urgent || matches!(self.method, Method::Rescue(_)) { Class::Rescue } else { Class::Repair }
+        match self.method {
+            _ if self.is_urgent => Class::TopUp,
+            Method::Rescue(_) => Class::Rescue,
+            _ => Class::Repair,
+        }
     }
 
     fn holdings(&self) -> Vec<Input> {
