@@ -22,13 +22,15 @@ pub enum Class {
     Repair,
     /// What nobody waits for yet, such as masks for the stock.
     Background,
+    /// Bytes that are sent only to measure a line.
+    Filler,
 }
 
 impl Class {
     /// In order, so that `class as usize` is an index.
-    pub const ALL: [Self; 7] = {
+    pub const ALL: [Self; 8] = {
         use Class::*;
-        [Control, Intake, TopUp, Rescue, Job, Repair, Background]
+        [Control, Intake, TopUp, Rescue, Job, Repair, Background, Filler]
     };
 
     /// Classes that want more than there is share it in these proportions. None is zero, so none starves.
@@ -38,7 +40,7 @@ impl Class {
             Self::Rescue => 16,
             Self::Job => 8,
             Self::Repair => 4,
-            Self::Background => 1,
+            Self::Background | Self::Filler => 1,
         }
     }
 

@@ -246,7 +246,7 @@ impl Endpoint {
     }
 
     /// Queues under the lock with which links retire, so that nothing is left in a retired one.
-    fn with_link<T>(&self, peer: Peer, queue: impl FnOnce(&Arc<Link>) -> T) -> T {
+    pub(crate) fn with_link<T>(&self, peer: Peer, queue: impl FnOnce(&Arc<Link>) -> T) -> T {
         let mut links = lock(&self.links);
         queue(links.entry(peer).or_insert_with(|| {
             let link = Arc::<Link>::default();

@@ -42,14 +42,14 @@ pub(crate) struct Lane {
 }
 
 impl Lane {
-    /// Whether its frames are the long messages of committees' work. Every chunk of those is acknowledged.
+    /// Whether its frames are the long messages of committees' work, or filler. Every chunk of those is acknowledged.
     pub fn is_bulk(self) -> bool {
-        self.band > 0 && self.class != Class::Control
+        (self.band > 0 && self.class != Class::Control) || self.class == Class::Filler
     }
 
     /// Whether it is bulk that is less urgent than a job.
     pub fn yields(self) -> bool {
-        self.is_bulk() && self.class > Class::Job
+        self.is_bulk() && matches!(self.class, Class::Repair | Class::Background)
     }
 }
 

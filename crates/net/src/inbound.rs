@@ -111,6 +111,7 @@ impl Server {
             // A frame that was shed may be of any length, and nobody should have to wait for all of that.
             self.replying_during(turnstile.pass(party.owner(frame.standing), length.min(MOST_CHARGED))).await?;
             match frame.header.kind {
+                Kind::Message if frame.header.class == Class::Filler => {}
                 Kind::Message => match frame.body {
                     Ok(body) => self.replying_during(host.message(peer, body.charged())).await?,
                     Err(why) => {

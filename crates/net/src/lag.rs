@@ -201,8 +201,8 @@ mod tests {
         let start = Instant::now();
         let lagging = Lagging { peaks: [(Class::Rescue, Peak(100 * SECOND, start))].into(), moved: None };
         let lags = |now| Class::ALL.map(|class| !lagging.of(class, now).is_zero());
-        assert_eq!(lags(start), [false, false, false, true, true, true, true]);
-        assert_eq!(lags(start + HALF_LIFE), [false, false, false, true, false, true, true]);
+        assert_eq!(lags(start), [false, false, false, true, true, true, true, true]);
+        assert_eq!(lags(start + HALF_LIFE), [false, false, false, true, false, true, true, true]);
     }
 
     #[test]

@@ -30,6 +30,7 @@ mod seats;
 mod sender;
 mod shared;
 pub mod simulator;
+mod sounding;
 mod stamps;
 mod tls;
 mod turnstile;

@@ -20,6 +20,8 @@ use crate::frame::{Ack, LONGEST_CHUNK, SHORTEST_CHUNK};
 
 /// A longer delay, beyond a chunk's own time on two lines, is a queue.
 const TARGET: Duration = Duration::from_millis(12);
+/// While the line is [sounded](crate::sounding), only a queue counts that is longer than any [window](crate::window) keeps at a downlink.
+const SOUNDING_TARGET: Duration = Duration::from_millis(60);
 /// How long a chunk should keep the line, and so how long an urgent frame waits for its turn.
 const CHUNK_TIME: Duration = Duration::from_micros(2700);
 /// The least time over which acknowledgements are counted.
@@ -37,7 +39,8 @@ const TOLERANCE: f64 = 0.03;
 /// By what part the rate first grows in a round, and how that grows while there is no sign of a queue, up to doubling.
 const FIRST_STEP: f64 = 0.03;
 const ACCELERATION: f64 = 1.4;
-/// In bytes a second.
+/// In bytes a second. It starts under the usual line's rate, because TCP takes seconds to recover from one overflow.
+pub(crate) const FIRST_RATE: f64 = DRAINING * USUAL_RATE as f64;
 const LEAST_RATE: f64 = 4096.0;
 
 /// The length of a chunk at a rate.
@@ -47,6 +50,7 @@ pub(crate) fn chunk_at(rate: f64) -> usize {
 
 /// Times are those of the stamps. Rates are in bytes a second.
 pub(crate) struct Estimator {
+    pub is_sounding: bool,
     liars: usize,
     rate: f64,
     step: f64,
@@ -67,10 +71,9 @@ struct Round {
 }
 
 impl Estimator {
-    /// It starts under the usual line's rate, because TCP takes seconds to recover from one overflow.
     pub fn new(liars: usize) -> Self {
-        let (changed, was_held_back, round, measures) = Default::default();
-        Self { liars, rate: DRAINING * USUAL_RATE as f64, step: FIRST_STEP, changed, was_held_back, round, measures }
+        let (is_sounding, changed, was_held_back, round, measures) = Default::default();
+        Self { is_sounding, liars, rate: FIRST_RATE, step: FIRST_STEP, changed, was_held_back, round, measures }
     }
 
     /// How fast to send.
@@ -155,7 +158,8 @@ impl Estimator {
     }
 
     fn target(&self) -> Duration {
-        TARGET + Duration::from_secs_f64(2.0 * chunk_at(self.rate) as f64 / self.rate)
+        let queue = if self.is_sounding { SOUNDING_TARGET } else { TARGET };
+        queue + Duration::from_secs_f64(2.0 * chunk_at(self.rate) as f64 / self.rate)
     }
 
     /// The delay that two thirds of the peers have had, and more than may lie. A few with narrow lines of their own are left to TCP.

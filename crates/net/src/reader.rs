@@ -201,6 +201,9 @@ impl<'a, R: AsyncRead + Unpin> Reader<'a, R> {
     }
 
     fn measure(&mut self, class: Class, standing: Standing, took: Duration, rest: Duration) {
+        if class == Class::Filler {
+            return;
+        }
         let Some(lag) = self.gauges[class as usize].note(took, rest, Instant::now()) else { return };
         // Anybody can make keys, and only a node's lag is of use.
         if standing == Standing::Node {

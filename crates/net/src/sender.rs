@@ -98,6 +98,10 @@ impl Sender {
         }
     }
 
+    pub fn set_sounding(&self, is_sounding: bool) {
+        lock(&self.line).estimator.iter_mut().for_each(|estimator| estimator.is_sounding = is_sounding);
+    }
+
     /// In bytes a second, if it keeps to any.
     pub fn capacity(&self) -> Option<f64> {
         lock(&self.line).estimator.iter().map(Estimator::capacity).chain(self.cap).reduce(f64::min)
@@ -126,7 +130,9 @@ impl Sender {
                 let enough = chunk_at(rate.unwrap_or(USUAL_RATE as f64)).min(outlet.longest_turn(lane));
                 let (bytes, left) = outlet.outbox.take_turn(lane, enough);
                 outlet.outbox.wake();
-                if let (Some(rate), None) = (rate, outlet.caller) {
+                if let (Some(rate), None) = (rate, outlet.caller)
+                    && lane.class != Class::Filler
+                {
                     let wait = Duration::from_secs_f64(left as f64 / (rate * fraction));
                     self.lags.foresee(outlet.peer.key, lane.class, wait);
                 }

@@ -43,11 +43,11 @@ pub(crate) struct Window {
 }
 
 impl Window {
-    /// For one of the links to so many fellows. Drivers wait for uploads, so those have none.
+    /// For one of the links to so many fellows. Drivers wait for uploads, so those have none, and filler is there to find the queue.
     pub fn of(class: Class, fellows: usize) -> Option<Self> {
         // The assured parts of a usual line come to less than all of it, or a queue would feed itself.
         let (target_ms, share) = match class {
-            Class::Control | Class::Intake => return None,
+            Class::Control | Class::Intake | Class::Filler => return None,
             Class::TopUp | Class::Rescue => (40, 0.4),
             Class::Job => (25, 0.5),
             Class::Repair => (7, class.share_beside(Class::Job)),

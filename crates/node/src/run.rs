@@ -111,6 +111,7 @@ async fn serve(folder: Folder, tap: Arc<dyn Tap>, running_since_ms: Option<u64>)
     tasks.spawn(once_upgraded(node.clone(), seating.clone().run()));
     tasks.spawn(once_upgraded(node.clone(), parts.tasks.clone().attend()));
     tasks.spawn(once_upgraded(node.clone(), parts.tasks.clone().warn()));
+    tasks.spawn(once_upgraded(node.clone(), parts.tasks.clone().announce_rate()));
     tasks.spawn(once_upgraded(node.clone(), parts.tasks.clone().tidy()));
     tasks.spawn(parts.tasks.session_keys.clone().expire());
     tasks.spawn(once_upgraded(node.clone(), parts.tasks.court.clone().reopen()));

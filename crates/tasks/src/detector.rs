@@ -12,10 +12,10 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use ledgerline_client::is_current;
-use ledgerline_committee::{Class, Committee, PublicKey, SuspectList, USUAL_RATE};
+use ledgerline_committee::{Class, Committee, PublicKey, SuspectList};
 use ledgerline_ledger::{Custody, Seats, State};
 use ledgerline_messages::wire;
-use ledgerline_messages::wire::{Message, Probe};
+use ledgerline_messages::wire::Probe;
 use ledgerline_node_core::{Node, NodeError};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
@@ -193,19 +193,8 @@ impl Detector {
             let after_me = fellows.range(self.node.id()..).chain(fellows.range(..self.node.id()));
             for &id in after_me {
                 sleep(period / fellows.len() as u32).await;
-                self.announce_rate(&fellows);
                 self.probe(id);
             }
-        }
-    }
-
-    /// Members who differ on whether one is slow wait for each other to coordinate. So all hear of a change at once, and only of a large one.
-    fn announce_rate(&self, fellows: &BTreeSet<PublicKey>) {
-        let said = self.suspect_list.rate(&self.node.id());
-        let rate = self.node.follower().endpoint().capacity().map_or(said, |rate| rate.min(USUAL_RATE));
-        if rate.abs_diff(said) > rate.max(said) / 4 {
-            self.suspect_list.note_rate(self.node.id(), Some(rate));
-            fellows.iter().for_each(|fellow| self.node.send(fellow, &Message::Rate(rate)));
         }
     }
 
@@ -230,7 +219,7 @@ impl Detector {
         state.jobs().under_way().next().is_some() && state.seats_of(self.node.id()).next().is_some()
     }
 
-    fn fellows(&self, state: &State) -> BTreeSet<PublicKey> {
+    pub(crate) fn fellows(&self, state: &State) -> BTreeSet<PublicKey> {
         let members = state.custodies_of(self.node.id()).flat_map(|(_, custody, _)| &custody.committee.members);
         members.map(|member| member.id).filter(|id| *id != self.node.id()).collect()
     }

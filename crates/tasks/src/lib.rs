@@ -3,6 +3,7 @@
 mod court;
 pub mod detector;
 mod driver;
+mod line;
 pub mod pauses;
 pub mod quorum;
 mod route;

@@ -83,7 +83,7 @@ impl Use {
             Self::Work(Class::TopUp | Class::Rescue) => [8, 288, 352],
             Self::Work(Class::Repair) => [16, 288, 352],
             Self::Work(Class::Job) => [48, 448, 544],
-            Self::Work(Class::Background) => [8, 96, 128],
+            Self::Work(Class::Background | Class::Filler) => [8, 96, 128],
             Self::NodeFrames => [32, 256, 256],
             Self::ClientFrames => [8, 128, 128],
             Self::EarlyWords => [16, 192, 192],
@@ -99,7 +99,7 @@ impl Use {
 
 impl From<Class> for Use {
     fn from(class: Class) -> Self {
-        Self::Work(class)
+        Self::Work(class.min(Class::Background))
     }
 }
 

@@ -111,6 +111,29 @@ fn busy_receivers_after_a_spell_of_light_traffic_do_not_make_a_line_seem_narrow(
     assert!(estimator.rate() > 0.8 * HOME, "{}", estimator.rate());
 }
 
+/// As beside a job, whose windows keep every downlink's queue at about that.
+#[test]
+fn a_sounding_finds_a_recovered_line_in_three_seconds_though_all_peers_report_a_short_queue() {
+    let rate_after = |is_sounding| {
+        let mut estimator = Estimator { is_sounding, rate: HOME / 5.0, ..Estimator::new(LIARS.into()) };
+        let (mut stamp, mut acks) = (Duration::ZERO, VecDeque::<(Duration, u8, Ack)>::new());
+        for peer in (0..3 * LIARS).cycle() {
+            while let Some((came, peer, ack)) = acks.pop_front_if(|(came, ..)| *came <= stamp) {
+                estimator.acknowledge(came, PublicKey([peer; 32]), ack);
+            }
+            if stamp >= 3000 * MS || estimator.rate() >= HOME {
+                break;
+            }
+            let bytes = chunk_at(estimator.rate());
+            acks.push_back((stamp + 85 * MS, peer, Ack { bytes: bytes as u64, stamp, delay: 25 * MS }));
+            stamp += Duration::from_secs_f64(bytes as f64 / estimator.rate());
+            estimator.note_held_back();
+        }
+        estimator.rate()
+    };
+    assert!(rate_after(true) >= HOME && rate_after(false) < HOME / 2.0);
+}
+
 mod open_bugs {
     use super::*;
 

@@ -122,7 +122,10 @@ fn a_link_on_which_delays_are_made_up_leaves_its_room_to_the_others() {
 
 #[test]
 fn uploads_are_never_held_back() {
-    assert_eq!(Class::ALL.map(|class| Window::of(class, 21).is_some()), [false, false, true, true, true, true, true]);
+    assert_eq!(
+        Class::ALL.map(|class| Window::of(class, 21).is_some()),
+        [false, false, true, true, true, true, true, false]
+    );
 }
 
 #[test]
