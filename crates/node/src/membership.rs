@@ -20,7 +20,7 @@ const LEAST_ROOM: u64 = 16 << 20;
 /// Sees to it that the roster has this node: at its present address, and with a key for the latest registration. A
 /// node that others cannot reach says nothing, and so is absent from the next registration on.
 pub(crate) async fn attend(node: Arc<Node>, vouch: Signed<Vouch>) -> Result<(), NodeError> {
-    let (mut farewell, mut wants_to_go) = (false, false);
+    let (mut farewell, mut wants_to_go, mut serial) = (false, false, 0);
     loop {
         let current = node.caught_up().await;
         if let Ok(free) = node.free_bytes() {
@@ -30,7 +30,18 @@ pub(crate) async fn attend(node: Arc<Node>, vouch: Signed<Vouch>) -> Result<(), 
         let must_go = is_unfit || current.state.roster().is_revoked(&node.id());
         wants_to_go = node.folder().is_leaving().unwrap_or(wants_to_go);
         let (registration, leaving) = (current.state.registration(), must_go || wants_to_go);
-        match announce(&node, &current, &vouch, leaving).await {
+        let registered = |current: &Arc<Snapshot>| (current.state.registration() > registration).then_some(());
+        serial = serial.max(current.state.roster().node(&node.id()).map_or(0, |it| it.contact.serial));
+        let announced = tokio::select! {
+            biased;
+            announced = announce(&node, &current, &vouch, (leaving, serial + 1)) => announced,
+            // The answer must not wait for a contact that is on its way, and must count though that comes first.
+            () = node.replica().until(registered) => {
+                serial += 1;
+                continue;
+            }
+        };
+        match announced {
             Ok(()) | Err(Rejection::Repeated | Rejection::Premature | Rejection::Unreached) => {}
             // It has let go, and may still have shares to erase.
             Err(Rejection::Revoked) if node.replica().current().state.roster().is_revoked(&node.id()) => {}
@@ -41,12 +52,16 @@ pub(crate) async fn attend(node: Arc<Node>, vouch: Signed<Vouch>) -> Result<(), 
             tracing::info!("this node has handed over all its shares");
         }
         farewell = free;
-        let registered = |current: &Arc<Snapshot>| (current.state.registration() > registration).then_some(());
         _ = timeout(PAUSE, node.replica().until(registered)).await;
     }
 }
 
-async fn announce(node: &Arc<Node>, current: &Snapshot, vouch: &Signed<Vouch>, leaving: bool) -> Result<(), Rejection> {
+async fn announce(
+    node: &Arc<Node>,
+    current: &Snapshot,
+    vouch: &Signed<Vouch>,
+    (leaving, serial): (bool, u64),
+) -> Result<(), Rejection> {
     let (registration, mut reachability) = (current.state.registration(), node.reachability.subscribe());
     let listed = current.state.roster().node(&node.id()).map(|node| node.contact);
     _ = timeout(PAUSE, reachability.wait_for(|it| *it != Reachability::Unknown)).await;
@@ -73,7 +88,6 @@ async fn announce(node: &Arc<Node>, current: &Snapshot, vouch: &Signed<Vouch>, l
             return Ok(());
         }
     };
-    let serial = listed.map_or(0, |contact| contact.serial) + 1;
     let contact = Contact { address, epoch_key, registration, leaving, serial, voucher: vouch.signer };
     let contact = Signed::new(node.network(), &node.keys().signing, contact);
     node.submit(&Entry::Node { vouch: vouch.clone(), contact, reached }).await.map(drop)

@@ -45,6 +45,8 @@ pub enum Mischief {
     NoHandovers,
     /// Blocks are between so many seconds old when nodes have them, as on saturated machines.
     Late(u64, u64),
+    /// A node's contact waits this long for a block, as behind the answers of hundreds of others.
+    SlowContacts(Duration),
 }
 
 #[derive(Default)]
@@ -56,6 +58,8 @@ struct Log {
     seats: BTreeMap<usize, Seat>,
     /// When each recent entry was put in a block.
     ordered: BTreeMap<Bytes, Duration>,
+    /// When each slow contact first came.
+    offered: BTreeMap<Bytes, Duration>,
     endorsers: BTreeMap<Digest, BTreeSet<usize>>,
     /// The records that its entries have made.
     filed: Vec<Filed>,
@@ -173,6 +177,11 @@ impl Log {
                 let is_handover = || matches!(borsh::from_slice(entry), Ok(Item::Entry(Entry::Handover(_))));
                 if self.ordered.contains_key(entry) || (self.mischief == Some(Mischief::NoHandovers) && is_handover()) {
                     return false;
+                } else if let Some(Mischief::SlowContacts(wait)) = self.mischief
+                    && let Ok(Item::Entry(Entry::Node { .. })) = borsh::from_slice(entry)
+                    && now() < *self.offered.entry(entry.clone()).or_insert(now()) + wait
+                {
+                    return true;
                 }
                 (bytes, weight) = (bytes + entry.len(), weight + wire::weight(entry));
                 let fits = bytes <= MAX_BLOCK_BYTES && weight <= MAX_BLOCK_ENTRIES;
