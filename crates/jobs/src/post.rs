@@ -101,10 +101,11 @@ impl Post {
         summary.filter(|_| !(can_scan && is_weary))
     }
 
-    /// The same for the running figures of some rates.
+    /// The same for the running figures of some rates. Dividing costs ten times as much, so each round that ends earns them as long again.
     pub(crate) fn figures(&self, current: &Snapshot, rates: &[Rate]) -> HeldFigures {
         let (state, began_ms) = (&current.state, self.work.began_ms);
-        let is_patient = current.tip.moment.time_ms < began_ms.saturating_add(SUMMARY_PATIENCE_MS);
+        let rounds = 1 + state.jobs().get(&self.work.id).map_or(0, |job| u64::from(job.milestones));
+        let is_patient = current.tip.moment.time_ms < began_ms.saturating_add(rounds * SUMMARY_PATIENCE_MS);
         let partition = state.partition(self.partition).ok().filter(|_| is_patient);
         partition.map(|it| HeldFigures::new(it, state.roster(), rates, began_ms)).unwrap_or_default()
     }

@@ -47,6 +47,19 @@ pub enum Mischief {
     Late(u64, u64),
     /// A node's contact waits this long for a block, as behind the answers of hundreds of others.
     SlowContacts(Duration),
+    /// And so does a home's notice that it will open a round.
+    SlowOpenings(Duration),
+}
+
+impl Mischief {
+    fn delay(self, entry: &[u8]) -> Option<Duration> {
+        let (Self::SlowContacts(wait) | Self::SlowOpenings(wait)) = self else { return None };
+        match (self, borsh::from_slice(entry).ok()?) {
+            (Self::SlowContacts(_), Item::Entry(Entry::Node { .. }))
+            | (Self::SlowOpenings(_), Item::Entry(Entry::Opening(_))) => Some(wait),
+            _ => None,
+        }
+    }
 }
 
 #[derive(Default)]
@@ -58,7 +71,7 @@ struct Log {
     seats: BTreeMap<usize, Seat>,
     /// When each recent entry was put in a block.
     ordered: BTreeMap<Bytes, Duration>,
-    /// When each slow contact first came.
+    /// When each slow entry first came.
     offered: BTreeMap<Bytes, Duration>,
     endorsers: BTreeMap<Digest, BTreeSet<usize>>,
     /// The records that its entries have made.
@@ -177,8 +190,7 @@ impl Log {
                 let is_handover = || matches!(borsh::from_slice(entry), Ok(Item::Entry(Entry::Handover(_))));
                 if self.ordered.contains_key(entry) || (self.mischief == Some(Mischief::NoHandovers) && is_handover()) {
                     return false;
-                } else if let Some(Mischief::SlowContacts(wait)) = self.mischief
-                    && let Ok(Item::Entry(Entry::Node { .. })) = borsh::from_slice(entry)
+                } else if let Some(wait) = self.mischief.and_then(|it| it.delay(entry))
                     && now() < *self.offered.entry(entry.clone()).or_insert(now()) + wait
                 {
                     return true;

@@ -53,7 +53,7 @@ impl Scenario {
     }
 
     /// On a calm network the median driver is asked before its figures are made, after that, and after a repair that erases a driver.
-    pub(super) fn figuring(seats: usize, trips: usize) -> Self {
+    pub(super) fn figuring(seats: usize, trips: usize, seed: u64) -> Self {
         let calm = Self::calm(seats, vec![HOME_LINE; seats + 1], SECOND * 360_000);
         let mut scenario = Self { partition_rows: 4 * trips as u64, ..calm };
         (0..2).for_each(|_| scenario.load(trips / 8, 4));
@@ -61,6 +61,11 @@ impl Scenario {
         scenario.at(Duration::ZERO, ask("divided"));
         scenario.at(Duration::ZERO, [Step::Phase("figuring"), Step::CheckFigures]);
         scenario.at(Duration::ZERO, ask("stored"));
+        if seed % 2 == 1 {
+            let slowly = [Step::DelayOpenings(SECOND * 100)].into_iter().chain(ask("slow"));
+            scenario.at(Duration::ZERO, slowly.chain([Step::DelayOpenings(Duration::ZERO)]));
+            return scenario;
+        }
         scenario.at(Duration::ZERO, [Step::Phase("repair"), Step::Withdraw(0), Step::Settle]);
         scenario.at(Duration::ZERO, [Step::Decimate(1), Step::AwaitHandoffs(1), Step::CheckFigures]);
         // By then the new committee has made its stock of masks, which is no part of the job.
