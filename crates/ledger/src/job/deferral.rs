@@ -7,7 +7,7 @@ use std::io::{self, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{Job, JobId, Jobs, LEAST_RUN_MS, Stage};
+use super::{Job, JobId, Jobs, Stage};
 use crate::present::Present;
 use crate::sums::Testing;
 use crate::{Lane, Partition, PartitionId, Rejection, Seats, Statement};
@@ -84,7 +84,7 @@ impl Jobs {
         }
     }
 
-    /// Takes that word. The job's deadline runs on, since the rescue may never end.
+    /// Takes that word. Like any in the queue, a deferred job has no deadline.
     pub(crate) fn defer(&mut self, index: usize, word: Deferral, (seat, t): (usize, usize), present: Present) {
         let (job, Deferral { partition, tenure, first, .. }) = (&mut self.open[index], word);
         let (first, seats) =
@@ -95,9 +95,10 @@ impl Jobs {
             return;
         }
         job.stage = Stage::Queued(job.stage.version().expect("a running job is admitted"));
+        job.deadline_ms = None;
         job.unable.clear();
         if job.testing == Testing::Begun {
-            (job.testing, job.deadline_ms) = (Testing::Due, Some(present.time_ms + LEAST_RUN_MS));
+            job.testing = Testing::Due;
             self.sums.end(&job.id);
         }
         self.fill_places(present);
@@ -111,11 +112,7 @@ impl Jobs {
     /// Forgets those, and begins the jobs that can go on.
     pub(crate) fn resume<'a>(&mut self, partition: impl Fn(PartitionId) -> &'a Partition, present: Present) {
         for job in &mut self.open {
-            let was_deferred = job.is_deferred();
             job.awaiting.retain(|&id, it| partition(id).awaits(it.tenure, it.first));
-            if was_deferred && !job.is_deferred() {
-                job.deadline_ms = None;
-            }
         }
         self.fill_places(present);
     }

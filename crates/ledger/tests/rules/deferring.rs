@@ -69,13 +69,15 @@ fn a_job_is_not_deferred_while_liars_may_have_seen_a_round_that_the_log_lacks() 
 }
 
 #[test]
-fn a_deferred_job_is_refused_at_its_deadline_if_the_rescue_never_ends() {
+fn a_deferred_job_outlasts_any_rescue() {
     let mut log = in_a_rescue();
     let job = ask(&mut log, 0, HEAVY).unwrap();
     (0..2).for_each(|seat| log.defer(job, seat, 0).unwrap());
     log.run_for(5 * HOUR_MS);
     log.go_round();
-    assert_eq!(abort_all(&mut log), [(job, Abort::Overdue)]);
+    assert_eq!(abort_all(&mut log), []);
+    (0..3).for_each(|batch| log.carry_in(FIRST, 1, batch, ALL));
+    assert_eq!(running(&log), [job]);
 }
 
 #[test]
