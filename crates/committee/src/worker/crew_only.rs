@@ -7,8 +7,8 @@ use super::{Run, SuspectList, Worker};
 use crate::attempt::Effects;
 use crate::{FallbackCause, Halt, Input, Place, Plan, Program, Ticket};
 
-/// The timeouts that a coordinator is taken to waste by an attempt that is disputed, as by one that stalls.
-const DISPUTED: f32 = 2.0;
+/// The timeouts that a coordinator is taken to waste by a crew-only attempt that is disputed after the work has fallen back.
+const RELAPSE: f32 = 2.0;
 
 /// The answers to a roll call.
 type Present = BTreeMap<Place, (Ticket, Vec<Input>)>;
@@ -114,11 +114,13 @@ impl<P: Program> Worker<P> {
     /// Falls back if an ordinary attempt would do better than a crew-only one has just done. One that has only stalled, or lost a
     /// member, needs no more than another crew.
     ///
-    /// A lying coordinator's attempts can fail without stalling or naming anybody. So disputes cost it its turns.
+    /// A lying coordinator need not fall back, so that costs it its turns. A first dispute does not, since anybody can make one.
     pub(super) fn weigh_fallback(&self, plan: &Plan, effects: &Effects<P::Output>) {
         let Some(fallback) = self.program.fallback().filter(|_| plan.is_crew_only()) else { return };
         if let Some(cause) = effects.dispute {
-            self.host.suspect_list.mark_coordinator(self.node(plan.coordinator), DISPUTED);
+            if fallback.is_taken() {
+                self.host.suspect_list.mark_coordinator(self.node(plan.coordinator), RELAPSE);
+            }
             fallback.take(cause);
         }
         match effects.ending.as_ref().filter(|_| plan.coordinator == self.me) {

@@ -158,19 +158,20 @@ fn a_wrong_share_for_one_member_alone_has_everybody_fall_back_at_once() {
     assert!(modes(&stage) == [true, false] && plans[1].rank(&stage.sim.cast.task, victim).is_some());
 }
 
-/// Each stage is a chunk of one job, and the same liar is first in turn. It could else hold every one of them up.
+/// Each stage is a task of one job, and the same liar is first in turn. It could else hold every one of them up.
 #[test]
 fn a_coordinator_that_never_falls_back_and_spoils_its_own_attempts_loses_its_turns() {
     for slights_followers in [false, true] {
         let benches = [(); N].map(|()| SuspectList::default());
-        let chunk = |()| {
-            let (mut stage, _, roll) = staged(N, &input(), CUBES);
+        let chunk = |has_fallen_back: bool| {
+            let (mut stage, fallbacks, roll) = staged(N, &input(), CUBES);
             let (liar, honest, followers) = (roll[0], &roll[1..], roll[CREW..].to_vec());
             honest.iter().for_each(|&place| stage.sim.set_suspect_list(place, benches[place].clone()));
             // Nor does it let the next in turn go first.
             let own = SuspectList::default();
             own.mark_coordinator(stage.sim.cast.keys[roll[1]].signing.public(), 100.0);
             stage.sim.set_suspect_list(liar, own);
+            honest.iter().filter(|_| has_fallen_back).for_each(|&place| fallbacks[place].take(FallbackCause::Failures));
             // It takes no notice of disputes.
             let is_heard = move |to, word: &Word| to != liar || !matches!(word, Word::Dispute);
             honest.iter().for_each(|&at| stage.rewrite(at, move |to, word| is_heard(to, &word).then_some(word)));
@@ -186,7 +187,7 @@ fn a_coordinator_that_never_falls_back_and_spoils_its_own_attempts_loses_its_tur
             let committee = &stage.sim.cast.task.committee;
             honest.iter().filter(|&&place| benches[place].wastes_turns(committee, &committee.members[liar].id)).count()
         };
-        assert_eq!([(); 2].map(chunk), [0, N - 1]);
+        assert_eq!([false, false, true, true].map(chunk), [0, 0, 0, N - 1]);
     }
 }
 
@@ -217,8 +218,30 @@ fn nor_are_t_members_who_stall_one_attempt_each() {
     assert!(modes(&stage) == [true; 3] && !fallbacks.iter().any(Fallback::is_taken));
 }
 
+/// The next in turn would else make a plan beside its retry, and put the staller in that crew too.
 #[test]
-fn nor_is_a_second_plan() {
+fn one_stalled_attempt_costs_an_honest_coordinator_no_turn() {
+    let (mut stage, _, roll) = staged(N, &input(), CUBES);
+    let bench = SuspectList::default();
+    stage.sim.set_suspect_list(roll[2], bench.clone());
+    stage.rewrite(roll[1], |_, word| {
+        matches!(&word, Word::Note { note, .. } if note.header().step == 0).then_some(word)
+    });
+    let attempt = stage.begin().attempt(&stage.sim.cast.task);
+    // It gives up only when it is told to here.
+    stage.sim.crash_at(stage.sim.now(), roll[0]);
+    stage.sim.run_for(TIMEOUT * 13 / 4);
+    stage.send(roll[0], roll[2], Message::Abstention(attempt));
+    stage.sim.run_for(TIMEOUT / 8);
+    let committee = &stage.sim.cast.task.committee;
+    let coordinator = committee.members[roll[0]].id;
+    assert!(!bench.wastes_turns(committee, &coordinator));
+    bench.mark_coordinator(coordinator, 1.0);
+    assert!(bench.wastes_turns(committee, &coordinator), "the stall has earned no mark");
+}
+
+#[test]
+fn a_second_plan_is_no_reason_to_fall_back() {
     let (mut stage, fallbacks, roll) = staged(N, &input(), CUBES);
     stage.begin();
     let second = stage.convene_with(roll[1], 0, Plan::keep_to_crew).attempt(&stage.sim.cast.task);
