@@ -1,0 +1,62 @@
+# One machine, made hard
+
+[At full size](full-size-second-run.md) every target for speed was missed, while one idle committee on one machine came near them all. So no change to how members coordinate could be judged without 800 nodes.
+`bench home --hard` makes one committee like the partition that a job waits for there: the slowest of 32.
+
+## What it does
+
+All of it is on links of 50 Mbit/s and 60 ms, with an upload every 2 s, and every answer is checked.
+
+| Part | What goes on | Target |
+| --- | --- | --- |
+| calm | six jobs, 3 s apart: median by city, regression, median driver, the first two again, windowed median | |
+| `slow` | the same jobs. Two members are stopped for 30 ms in every 90, and for 1 to 4 s about four times a minute | 1.5 times the calm wait |
+| `slow-handoff` | the same again, while one member after another leaves, so that the partition is moving | the same |
+| `storm` | three, five or eight members are killed at once. One analyst asks medians and regressions without a break, and another the two long jobs. A closing scan must count every receipt | whole within twice the limit |
+
+## The limits
+
+- **A job's** is 40 hops of 30 ms for each round, and then the bytes that `--explain` counts, over 22 links. Those include the making of masks, which a job with a full stock does not wait for. Jobs 3 s apart have no full stock.
+- **A storm's** is the grace period of 20 s, and then 1.56 times a seat's bytes on the link. It leaves the jobs' bytes out, so it cannot be reached beside them. It is lenient for a lost quorum, which is drawn sooner.
+  At full size the bytes are nine minutes, so there the time from the draw is what counts.
+
+## Choices
+
+| Question | Choice | What else was weighed |
+| --- | --- | --- |
+| Who orders the log? | The 22 founders, who hand their seats to 22 new nodes before loading. Each host has one of each | With the members as councillors, a storm of eight stops the log. A smaller council was our first try, and the charter refuses one below a committee |
+| How are over 16 chunks had? | [A patch](hard-bench.patch), on both programs, that divides a chunk's size by 12 | We had guessed that `--partition-rows` would do it. It sets only the row groups: a chunk goes by memory, and 60,000 trips made one. A pool with over 16 has 1.25 million trips, and takes an hour to prepare |
+| How is a member slow? | `SIGSTOP` and `SIGCONT` | A busy neighbour on its core takes time, but makes no pauses |
+| How long is a handoff under way? | A member leaves whenever the last handoff has ended | A death would cost over 30 s until each draw |
+| What if a storm does not end? | After `--patience` the links are freed, and it counts as a miss | Stopping there would leave its answers unchecked |
+
+## What it distorts
+
+- **One partition has no tree, and no choice of the worst among 32.** It is its own home.
+- **Small chunks** have the same steps and sums as large ones, so those weigh more. The windowed median took 17.5 and 16.8 s with 20 chunks on shared cores, and 14.7 unpatched with a core each. The median driver has 4 chunks, where the full size has 11.
+- **A small pool never starts from the last answer** while uploads come, since [the guess](starting-from-the-last-answer.md) is then too unsure. So a median has three rounds here, and one at full size.
+- **No councillor is slow or dies.** And a stopped process's kernel still acknowledges packets, which a stolen machine's does not.
+- **A storm's pool is a thirtieth of a partition,** so fixed waits weigh more, and nothing that takes minutes to build up is seen: neither FS1's memory nor a second storm within one handoff.
+
+## Before
+
+These are single runs, on an AMD EPYC of 32 virtual cores. The slow members' pool had 130,000 trips in 512 cities, and the storms' 40,000 in 128.
+
+| Seconds, with small chunks | Limit | `e3dd2c2e`: calm | slow | and a handoff | `895cf97e`: calm | slow | and a handoff | `bdde9f86`: calm | slow | and a handoff |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| median by city | 7.5 | 11.1, 13.0 | 12.0, 19.8 | 12.8, 17.8 | 13.2, 10.6 | 11.1, 14.2 | 9.3, 22.0 | 11.7, 10.3 | 10.9, 11.2 | 8.7, 14.4 |
+| median driver | 9.0 | 14.7 | 21.0 | 23.2 | 14.8 | 22.1 | 18.2 | 14.3 | 18.1 | 16.7 |
+| windowed median | 12.5 | 17.5 | 19.2 | 19.4 | 16.8 | 23.3 | 21.2 | 16.1 | 15.2 | 20.3 |
+| regression | 1.3 | 2.2, 2.4 | 5.5, 2.4 | 4.4, 5.7 | 2.2, 2.3 | 3.6, 2.6 | 2.3, 4.3 | 2.5, 2.2 | 2.8, 2.3 | 2.3, 3.0 |
+
+`bdde9f86` has the first changes for members that pause, and falls back by chunk. It has none of those to repairs.
+
+| Seconds until the draw, and from then until whole. The limit is 20 and 20 | `e3dd2c2e` | `895cf97e` | `bdde9f86` |
+| --- | --- | --- | --- |
+| three dead | 32; **not in 138** | 32; **not in 138** | |
+| five dead | 32; 48 | 32; 41 | 37; 39 |
+| eight dead | 6; 41 | 7; 45 | 6; 42 |
+| the slowest median by city, with eight dead | 49 | 54 | 46 |
+| a receipt's p99 then | 10.5 | 10.5 | 10.1 |
+
+**Three dead cost far more than five,** since a handoff with up to three vacancies gave way to jobs, and one with more did not. Its jobs were hardly slower than in the calm, and the links were about two fifths full.
