@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_committee::{PublicKey, USUAL_RATE};
+use ledgerline_committee::{PublicKey, SuspectList, USUAL_RATE};
 use ledgerline_ledger::State;
 use ledgerline_messages::wire::Message;
 use ledgerline_node_core::NodeError;
@@ -21,7 +21,7 @@ impl Tasks {
     pub async fn announce_rate(self: Arc<Self>) -> Result<(), NodeError> {
         let (me, follower) = (self.node.id(), self.node.follower());
         let rate = || follower.endpoint().capacity().map_or(USUAL_RATE, |rate| rate.min(USUAL_RATE));
-        let mut sounded = Instant::now();
+        let (mut sounded, is_narrow) = (Instant::now(), SuspectList::is_narrow);
         loop {
             sleep(GLANCE).await;
             let (current, said) = (self.node.replica().current(), self.suspect_list.rate(&me));
@@ -52,9 +52,4 @@ impl Tasks {
         sounded.elapsed() >= period
             && state.custodies_of(*me).any(|(_, custody, _)| self.suspect_list.is_slow(&custody.committee, me))
     }
-}
-
-/// Whether a member with such a line would be slow among usual ones.
-fn is_narrow(rate: u64) -> bool {
-    rate * 3 / 2 < USUAL_RATE
 }

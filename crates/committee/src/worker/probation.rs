@@ -33,6 +33,11 @@ impl Probations {
         is_over
     }
 
+    /// Counts a first term as served. A later one is only shortened by that.
+    pub fn remit(&mut self, node: &PublicKey) {
+        self.0.entry(*node).or_insert(Probation { served: 0.0, term: FIRST_TERM }).served = FIRST_TERM;
+    }
+
     /// Begins a node's term anew.
     pub fn restart(&mut self, node: &PublicKey) {
         self.0.get_mut(node).into_iter().for_each(|probation| probation.served = 0.0);
@@ -51,5 +56,15 @@ mod tests {
             (1..).find(|_| probations.serve(node, true)).unwrap()
         };
         assert_eq!([0, 0, 0, 10_000].map(&mut term), [128, 512, 2048, 128]);
+    }
+
+    #[test]
+    fn only_a_first_term_is_remitted_however_often_that_is_asked() {
+        let (mut probations, node) = (Probations::default(), PublicKey([0; 32]));
+        let mut is_forgiven = || {
+            probations.remit(&node);
+            probations.serve(node, true)
+        };
+        assert!(is_forgiven() && !(0..1000).any(|_| is_forgiven()));
     }
 }

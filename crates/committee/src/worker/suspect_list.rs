@@ -63,9 +63,17 @@ impl SuspectList {
         self.lag(committee, node).is_some()
     }
 
-    /// Takes a node's word on how many bytes a second it can send.
+    /// Takes a node's word on how many bytes a second it can send. A line that has recovered explains the node's strikes and marks.
     pub fn note_rate(&self, node: PublicKey, rate: Option<u64>) {
-        self.opinion().rates.extend(rate.map(|rate| (node, rate)));
+        let (Opinion { rates, probations, .. }, Some(rate)) = (&mut *self.opinion(), rate) else { return };
+        if rates.insert(node, rate).is_some_and(Self::is_narrow) && !Self::is_narrow(rate) {
+            probations.remit(&node);
+        }
+    }
+
+    /// Whether a member with a line of so many bytes a second is [slow](Self::is_slow) among usual ones.
+    pub fn is_narrow(rate: u64) -> bool {
+        rate < USUAL_RATE * 2 / 3
     }
 
     /// What a node has last said, up to the usual rate.
@@ -218,6 +226,19 @@ mod tests {
             .zip(0..)
             .for_each(|(mbit, index)| suspect_list.note_rate(member(index).id, Some(mbit.saturating_mul(125_000))));
         (0..7).filter(|&index| suspect_list.is_slow(&committee, &member(index).id)).collect()
+    }
+
+    #[test]
+    fn a_member_that_was_struck_while_its_line_was_narrow_is_forgiven_once_that_has_recovered() {
+        let (node, suspect_list) = (PublicKey([0; 32]), SuspectList::default());
+        let committee = Committee { members: vec![Member { id: node, epoch_key: EpochKey([0; 32]) }; 4] };
+        suspect_list.strike(node);
+        let is_struck = [USUAL_RATE, USUAL_RATE / 5, USUAL_RATE].map(|rate| {
+            suspect_list.note_rate(node, Some(rate));
+            suspect_list.note_promptness(&committee, node);
+            suspect_list.latest_strike(&node) > 0
+        });
+        assert_eq!(is_struck, [true, true, false]);
     }
 
     #[test]
