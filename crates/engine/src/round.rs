@@ -199,6 +199,15 @@ impl Round {
         }
     }
 
+    /// Whether it is likely to leave any for the next. Only those who have concluded it can then conclude that.
+    pub fn may_keep(&self) -> bool {
+        match &self.home {
+            Home::Table(round) => round.may_go_on(),
+            Home::Audit(_) => true,
+            _ => false,
+        }
+    }
+
     /// How many subtotals a piece leaves, if its driver has so many runs.
     pub fn subtotals(&self, runs: usize) -> usize {
         self.pass.rollups().next().map_or(0, |rollup| rollup.subtotals_of(runs))

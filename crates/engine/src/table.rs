@@ -284,6 +284,11 @@ impl TableRound {
         first + by_part + by_value.max(counting.masks(self.searches.iter()))
     }
 
+    /// Whether another round is likely to follow. A quantile is as a rule in its window, if it has one.
+    pub fn may_go_on(&self) -> bool {
+        self.windows.is_empty() && self.query.goes_on(&self.plausible_progress(Leading::Low)) == Some(true)
+    }
+
     /// Progress that this round could make: every cell published, and digits after the leading one of every value.
     pub fn plausible_progress(&self, leading: Leading) -> Progress {
         let mut cells = self.progress.cells.clone();

@@ -6,6 +6,7 @@
 
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -29,7 +30,7 @@ use super::masks::Supply;
 use super::post::Post;
 use super::ranks::Ranks;
 use super::replay::Replay;
-use super::shelf::{HELD_FOR_A_MASK, Shelf};
+use super::shelf::HELD_FOR_A_MASK;
 use super::slot::Slot;
 use super::stock::Stock;
 use super::stopwatch::{Phase, Stopwatch};
@@ -250,15 +251,15 @@ impl Home {
             join_all(totals.iter().map(|total| total.first())).await;
             self.stopwatch.end(round, Phase::Transfer);
             let (summed, is_new) = (began.elapsed(), work.last_logged() <= round);
-            let program = Conclude { leg, totals, previous, shelf: masks.shelf.clone() };
+            // An answer to the roll call that came any sooner would not offer them.
+            masks.ready().await;
+            self.stopwatch.end(round, Phase::Masks);
+            let program = Conclude { leg, totals, previous, masks: masks.clone(), has_run: Arc::default() };
             let running = work.tasks.stand_by(task, place, program.clone());
+            if conclusion.is_empty() {
+                drop(conclusion.refill());
+            }
             let over = async {
-                tokio::select! {
-                    biased;
-                    _ = conclusion.first() => {}
-                    () = masks.ready() => drop(conclusion.refill()),
-                }
-                self.stopwatch.end(round, Phase::Masks);
                 conclusion.first().await;
                 masks.clear();
                 tracing::info!(job = ?work.id.0, round, is_new, ?summed, concluded = ?(began.elapsed() - summed), "a round is over");
@@ -322,7 +323,9 @@ struct Conclude {
     leg: Arc<Leg>,
     totals: Vec<Arc<Slot<Stowed<Shares>>>>,
     previous: Option<Arc<Slot<Conclusion>>>,
-    shelf: Arc<Shelf>,
+    masks: Arc<Supply>,
+    /// Whether this member has been in an attempt.
+    has_run: Arc<AtomicBool>,
 }
 
 impl Conclude {
@@ -343,12 +346,20 @@ impl Program for Conclude {
         let totals = self.totals.iter().enumerate().flat_map(|(slot, total)| total.offers(slot));
         totals
             .chain(self.previous.iter().flat_map(|previous| previous.offers(self.totals.len())))
-            .chain(self.shelf.offers(self.inputs()))
+            .chain(self.masks.offers(self.inputs()))
             .collect()
     }
 
+    /// Only the first attempt leaves anybody out for the masks' sake. Liars could else keep the result from those for ever.
     fn choose(&self, offers: &[&[Input]], quorum: usize) -> Option<Vec<Input>> {
-        one_of_each_and_extra(self.inputs(), offers, quorum)
+        let mut inputs = one_of_each_and_extra(self.inputs(), offers, quorum)?;
+        if inputs.len() == self.inputs() && !self.has_run.load(Relaxed) {
+            let holders =
+                Vec::from_iter(offers.iter().copied().filter(|it| inputs.iter().all(|input| it.contains(input))));
+            let is_own = |mask_batch: &Input| self.masks.offers(self.inputs()).contains(mask_batch);
+            inputs.extend(self.masks.widely_held(self.inputs(), &holders, quorum).filter(is_own));
+        }
+        Some(inputs)
     }
 
     fn memory(&self) -> usize {
@@ -357,9 +368,10 @@ impl Program for Conclude {
     }
 
     async fn run(&self, cx: &mut Context) -> Result<Conclusion, Halt> {
+        self.has_run.store(true, Relaxed);
         let (inputs, stock) = match cx.inputs().split_at_checked(self.inputs()) {
             Some((inputs, [])) => (inputs, None),
-            Some((inputs, [mask_batch])) => (inputs, Some(self.shelf.take(&mask_batch.name).ok_or(Halt::Abstained)?)),
+            Some((inputs, [mask_batch])) => (inputs, Some(self.masks.take(&mask_batch.name).ok_or(Halt::Abstained)?)),
             _ => return Err(Halt::Abstained),
         };
         let (round, slot, nothing) = (&self.leg.round, self.totals.len(), Shares::default());

@@ -1,12 +1,15 @@
 //! Masks for one round at a job's home. They are few, and stay in memory.
 
+use std::time::Duration;
+
 use ledgerline_committee::gadget::Stock;
 use ledgerline_committee::{Class, Context, Halt, Input, Program};
 use ledgerline_sharing::Digest;
 use tokio::sync::watch;
+use tokio::time::timeout;
 
 /// Two coordinators may each make a mask batch for one shelf, and members need not get them in the same order.
-const MASK_BATCHES_A_SHELF: usize = 2;
+pub(super) const MASK_BATCHES_A_SHELF: usize = 2;
 
 /// Mask batches, each under the name of the attempt that made it.
 #[derive(Default)]
@@ -45,14 +48,32 @@ impl Shelf {
     }
 }
 
-/// Makes so many masks.
-pub(super) struct MakeMaskBatch(pub usize);
+/// The attempts at a mask batch that this member is in.
+#[derive(Clone, Default)]
+pub(super) struct Attempts(watch::Sender<()>);
+
+/// One of those, until this is dropped.
+pub(super) type UnderWay = watch::Receiver<()>;
+
+impl Attempts {
+    pub(crate) fn begin(&self) -> UnderWay {
+        self.0.subscribe()
+    }
+
+    /// Waits until there is none, or for so long.
+    pub(crate) async fn ended(&self, patience: Duration) {
+        _ = timeout(patience, self.0.closed()).await;
+    }
+}
+
+/// Makes so many masks. The attempt counts as under way until whoever is given them has put them away.
+pub(super) struct MakeMaskBatch(pub usize, pub Attempts);
 
 /// About how many bytes an attempt holds for each mask that it makes or spends.
 pub(super) const HELD_FOR_A_MASK: usize = 9 << 10;
 
 impl Program for MakeMaskBatch {
-    type Output = Stock;
+    type Output = (Stock, UnderWay);
 
     fn class(&self) -> Class {
         Class::Background
@@ -66,7 +87,8 @@ impl Program for MakeMaskBatch {
         true
     }
 
-    async fn run(&self, cx: &mut Context) -> Result<Stock, Halt> {
-        Stock::new(cx, self.0).await
+    async fn run(&self, cx: &mut Context) -> Result<Self::Output, Halt> {
+        let under_way = self.1.begin();
+        Ok((Stock::new(cx, self.0).await?, under_way))
     }
 }

@@ -22,10 +22,10 @@ use ledgerline_tasks::{Report, Running, Tasks};
 use tokio::time::sleep;
 
 use super::disk_mask_pool::{DiskMaskPool, MASKS_A_BAY};
-use super::shelf::{MakeMaskBatch, Shelf};
+use super::shelf::{Attempts, MakeMaskBatch, Shelf, UnderWay};
 use crate::{blocking, lock};
 
-/// A shelf for each round of a usual median, and then one for a round that takes [`FEW`] masks at most, as a regression's does.
+/// A shelf for a round that takes [`FEW`] masks at most, as a regression's does, and then one for each round of a usual median.
 const ROUNDS: usize = 3;
 const SHELVES: usize = ROUNDS + 1;
 const FEW: usize = 16;
@@ -133,20 +133,20 @@ fn idle_spell(current: &Snapshot, seat: &Seat) -> Option<Spell> {
 }
 
 fn masks_on(shelf: usize, seat: &Seat) -> usize {
-    if shelf < ROUNDS { masks_a_round(&seat.format, shelf) } else { FEW }
+    shelf.checked_sub(1).map_or(FEW, |round| masks_a_round(&seat.format, round))
 }
 
-/// Joins in whenever a member wishes for so many masks. Once its occasion is over nobody would keep them, so it does not linger.
-fn stand_by(tasks: &Arc<Tasks>, seat: &Seat, work: Digest, masks: usize) -> Running<gadget::Stock> {
+/// Joins in whenever a member wishes for a mask batch. Once its occasion is over nobody would keep them, so it does not linger.
+fn stand_by(tasks: &Arc<Tasks>, seat: &Seat, work: Digest, make: MakeMaskBatch) -> Running<(gadget::Stock, UnderWay)> {
     let (network, committee) = (seat.node.network().id_with_rules(), seat.committee.clone());
     let task = Arc::new(Task { network, work, committee, senders: None });
-    tasks.stand_by(task, seat.place, MakeMaskBatch(masks)).without_lingering()
+    tasks.stand_by(task, seat.place, make).without_lingering()
 }
 
 impl Stock {
     /// For a round that takes so many masks.
     pub(crate) fn shelf(&self, round: u32, masks: usize) -> Option<Arc<Shelf>> {
-        if masks <= FEW { self.shelves.last() } else { self.shelves[..ROUNDS].get(round as usize) }.cloned()
+        self.shelves.get(if masks <= FEW { 0 } else { 1 + round as usize }).cloned()
     }
 
     pub(crate) fn level(&self, seat: &Seat) -> Stocked {
@@ -157,16 +157,16 @@ impl Stock {
     /// Serves every member's wish for a mask batch, for ever, and wishes for one too if the shelves before it are full and it is not.
     async fn fill(&self, index: usize, tasks: &Arc<Tasks>, seat: &Seat, occasion: u64) {
         let work = Digest::of("lot of masks", &(occasion, index));
-        let mut running = stand_by(tasks, seat, work, masks_on(index, seat));
+        let mut running = stand_by(tasks, seat, work, MakeMaskBatch(masks_on(index, seat), Attempts::default()));
         let mut its_turn = join_all(self.shelves[..index].iter().map(|earlier| earlier.stocked())).fuse();
         loop {
             tokio::select! {
                 _ = &mut its_turn => if self.shelves[index].is_empty() {
                     running.coordinate();
                 },
-                report = running.next() => if let Report::Done { name, output, .. } = report {
-                    tracing::info!(mask_batch = %name, "masks are in stock");
-                    self.shelves[index].put(name, output);
+                report = running.next() => if let Report::Done { name, output: (masks, _under_way), .. } = report {
+                    tracing::info!(mask_batch = %name, shelf = index, "masks are in stock");
+                    self.shelves[index].put(name, masks);
                 },
             }
         }
@@ -174,7 +174,8 @@ impl Stock {
 
     /// The same for a bay. A member whose disk takes none gets no further than the first, and so costs the others little.
     async fn fill_bay(&self, bay: usize, tasks: &Arc<Tasks>, seat: &Seat, spell: Spell) {
-        let mut running = stand_by(tasks, seat, Digest::of("bay of masks", &(spell.name, bay)), MASKS_A_BAY);
+        let work = Digest::of("bay of masks", &(spell.name, bay));
+        let mut running = stand_by(tasks, seat, work, MakeMaskBatch(MASKS_A_BAY, Attempts::default()));
         let its_turn = async {
             sleep(QUIET).await;
             // Every quantile draws on the shelves, and few jobs on the bays.
@@ -187,7 +188,7 @@ impl Stock {
                 () = &mut its_turn => if !self.disk_mask_pool.is_full(bay) && (bay < spell.bays || self.disk_mask_pool.was_lent()) {
                     running.coordinate();
                 },
-                report = running.next() => if let Report::Done { name, output, .. } = report {
+                report = running.next() => if let Report::Done { name, output: (output, _), .. } = report {
                     let (node, disk_mask_pool) = (seat.node.clone(), self.disk_mask_pool.clone());
                     let put = move || match node.free_bytes().is_ok_and(|free| free > ROOM) {
                         true => disk_mask_pool.put(node.folder().data_dir()?, bay, name, output),

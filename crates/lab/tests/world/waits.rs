@@ -1,0 +1,56 @@
+//! What a small job waits for, on home lines.
+
+use std::process::Command;
+
+use ledgerline_lab::world::Report;
+
+/// One run of the scenario `everyday`, with its nodes' logs. Times are in seconds.
+struct Run {
+    report: Report,
+    log: String,
+}
+
+impl Run {
+    fn new(seats: usize, trips: usize, seed: u64) -> Self {
+        let options =
+            format!("world --json --log info --scenario everyday --committee {seats} --trips {trips} --seed {seed}");
+        let output = Command::new(env!("CARGO_BIN_EXE_ledgerline-lab")).args(options.split(' ')).output().unwrap();
+        assert!(output.status.success(), "{options}: {}", String::from_utf8_lossy(&output.stdout));
+        Self { report: serde_json::from_slice(&output.stdout).unwrap(), log: String::from_utf8(output.stderr).unwrap() }
+    }
+
+    /// When a phase began and ended.
+    fn span(&self, phase: &str) -> (f64, f64) {
+        let (phases, mut start) = (&self.report.phases, 0.0);
+        let index = phases.iter().position(|it| it.name == phase).unwrap();
+        phases[..index].iter().for_each(|earlier| start += earlier.counts.time.as_secs_f64());
+        (start, start + phases[index].counts.time.as_secs_f64())
+    }
+
+    fn length(&self, phase: &str) -> f64 {
+        self.span(phase).1 - self.span(phase).0
+    }
+
+    /// What a phase's jobs took, the quickest first.
+    fn jobs(&self, phase: &str) -> Vec<f64> {
+        let jobs = &self.report.phases.iter().find(|it| it.name == phase).unwrap().jobs;
+        let mut times = Vec::from_iter(jobs.iter().map(|job| job.0.as_secs_f64()));
+        times.sort_by(f64::total_cmp);
+        times
+    }
+
+    /// When any node logged a line with all of some words, in a phase.
+    fn logged(&self, phase: &str, words: &[&str]) -> Vec<f64> {
+        let (start, end) = self.span(phase);
+        let lines = self.log.lines().filter(|line| words.iter().all(|word| line.contains(word)));
+        let times = lines.map(|line| line.split_whitespace().next().unwrap().parse().unwrap());
+        times.filter(|time| (start..end).contains(time)).collect()
+    }
+}
+
+#[test]
+fn masks_that_too_few_have_in_stock_are_made_while_the_partitions_sum() {
+    let run = Run::new(7, 4000, 5);
+    let [spent, rounds] = ["masks are spent", "a round is over"].map(|words| run.logged("restarts", &[words]).len());
+    assert!(rounds > 100 && 10 * spent >= 9 * rounds, "{spent} of {rounds} conclusions had their masks");
+}
