@@ -297,19 +297,21 @@ impl Home {
     /// Puts a milestone in the log, after the one before it. The job does not wait for that.
     async fn record(self: Arc<Self>, milestone: Attested<Milestone>) {
         self.work.until_logged(milestone.statement.round).await;
-        self.post(Entry::Milestone(milestone)).await;
+        self.post(milestone, Entry::Milestone).await;
     }
 
     async fn finish(&self, round: u32, answer: Answer) {
         let outcome = Outcome { job: self.work.id, version: self.work.version.position, answer };
         let outcome = self.ballot.attest((round, true), outcome).await;
         self.stopwatch.end(round, Phase::Vote);
-        self.post(Entry::Outcome(outcome)).await;
+        self.post(outcome, Entry::Outcome).await;
     }
 
-    async fn post(&self, entry: Entry) {
-        sleep(POSTING_TURN * self.work.tasks.turn(&self.ballot.committee, &self.work.id.0)).await;
-        match self.work.node.submit(&entry).await {
+    /// Leaves that only to those whose signatures it has. Any other may be slow, or have been left out of the conclusion.
+    async fn post<T>(&self, attested: Attested<T>, entry: fn(Attested<T>) -> Entry) {
+        let signers = attested.signatures.iter().map(|signature| usize::from(signature.0)).collect();
+        sleep(POSTING_TURN * self.work.tasks.turn_among(&self.ballot.committee, signers, &self.work.id.0)).await;
+        match self.work.node.submit(&entry(attested)).await {
             Ok(_) | Err(Rejection::Repeated) => {}
             Err(rejection) => tracing::warn!(job = %self.work.id, %rejection, "the log refused the home's word"),
         }

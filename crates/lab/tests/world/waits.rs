@@ -48,6 +48,19 @@ impl Run {
     }
 }
 
+/// Making the masks would take 0.55 s more, and a turn to post the answer lasts 0.5.
+#[test]
+fn a_member_without_masks_keeps_the_others_neither_from_their_stock_nor_from_posting_the_answer() {
+    for seed in [0, 10] {
+        let run = Run::new(7, 1600, seed);
+        assert!(run.jobs("restarts")[3] < run.jobs("calm")[1] + 0.3, "{}", run.report);
+        let published = run.logged("restarts", &[r#"phase="publish""#]);
+        for voted in run.logged("restarts", &[r#"phase="vote""#]) {
+            assert!(published.iter().find(|&&time| time >= voted).is_none_or(|time| time - voted < 0.45), "at {voted}");
+        }
+    }
+}
+
 #[test]
 fn masks_that_too_few_have_in_stock_are_made_while_the_partitions_sum() {
     let run = Run::new(7, 4000, 5);
