@@ -29,6 +29,8 @@ use crate::{blocking, lock};
 const ROUNDS: usize = 3;
 const SHELVES: usize = ROUNDS + 1;
 const FEW: usize = 16;
+/// How long an attempt at a shelf's masks may go on after its occasion. Liars could drag one out.
+const OVERTIME: Duration = Duration::from_secs(60);
 /// What the median driver takes. The disk mask pool holds that, and twice as much once a job has drawn on it.
 const MASKS_A_LOGBOOK: usize = 3;
 /// Twice this is 403 MB.
@@ -49,6 +51,8 @@ pub(super) struct Stocks(Mutex<HashMap<Digest, Weak<Stock>>>);
 #[derive(Default)]
 pub(super) struct Stock {
     shelves: [Arc<Shelf>; SHELVES],
+    /// Those that are for the shelves.
+    attempts: Attempts,
     pub(crate) disk_mask_pool: Arc<DiskMaskPool>,
 }
 
@@ -71,22 +75,24 @@ impl Stocks {
             let shelves = |ended| join_all((0..SHELVES).map(move |shelf| stock.fill(shelf, tasks, seat, ended)));
             let bays =
                 |spell: Spell| join_all((0..2 * spell.bays).map(move |bay| stock.fill_bay(bay, tasks, seat, spell)));
-            tokio::join!(at_each(seat, occasion, shelves), at_each(seat, idle_spell, bays));
+            let (of_shelves, of_bays) = (&stock.attempts, &Attempts::default());
+            tokio::join!(at_each(seat, occasion, shelves, of_shelves), at_each(seat, idle_spell, bays, of_bays));
         }
     }
 }
 
-/// Works at each of some occasions for as long as it lasts.
+/// Works at each of some occasions for as long as it lasts, and sees some attempts through. Jobs may end more often than one of those does.
 async fn at_each<T: Copy + PartialEq, Work: Future>(
     seat: &Seat,
     occasion: fn(&Snapshot, &Seat) -> Option<T>,
     work: impl Fn(T) -> Work,
+    attempts: &Attempts,
 ) {
     loop {
         let now = seat.node.replica().until(|current| occasion(current, seat)).await;
         let over = seat.node.replica().until(|current| (occasion(current, seat) != Some(now)).then_some(()));
         tokio::select! {
-            () = over => {}
+            () = over.then(|()| attempts.ended(OVERTIME)) => {}
             _ = work(now) => {}
         }
     }
@@ -157,7 +163,7 @@ impl Stock {
     /// Serves every member's wish for a mask batch, for ever, and wishes for one too if the shelves before it are full and it is not.
     async fn fill(&self, index: usize, tasks: &Arc<Tasks>, seat: &Seat, occasion: u64) {
         let work = Digest::of("lot of masks", &(occasion, index));
-        let mut running = stand_by(tasks, seat, work, MakeMaskBatch(masks_on(index, seat), Attempts::default()));
+        let mut running = stand_by(tasks, seat, work, MakeMaskBatch(masks_on(index, seat), self.attempts.clone()));
         let mut its_turn = join_all(self.shelves[..index].iter().map(|earlier| earlier.stocked())).fuse();
         loop {
             tokio::select! {

@@ -67,3 +67,9 @@ fn masks_that_too_few_have_in_stock_are_made_while_the_partitions_sum() {
     let [spent, rounds] = ["masks are spent", "a round is over"].map(|words| run.logged("restarts", &[words]).len());
     assert!(rounds > 100 && 10 * spent >= 9 * rounds, "{spent} of {rounds} conclusions had their masks");
 }
+
+#[test]
+fn the_stock_is_made_again_though_jobs_end_more_often_than_that_takes() {
+    let run = Run::new(7, 4000, 1);
+    assert!(run.logged("unbroken", &["masks are in stock", "shelf=3"]).len() >= 7, "{}", run.report);
+}
