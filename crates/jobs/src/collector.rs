@@ -88,3 +88,20 @@ impl Collector {
         seats.for_each(|seat| self.work.node.send(&senders.members[seat % senders.n()].id, &message));
     }
 }
+
+/// Waits until each of some partitions says that it has summed a round, and that those below it have. Or else until its total is here.
+pub(super) async fn until_summed(
+    work: &Work,
+    round: u32,
+    partitions: &[PartitionId],
+    totals: &[Arc<Slot<Stowed<Shares>>>],
+) {
+    for (&partition, total) in partitions.iter().zip(totals) {
+        let committee = Work::committee(&work.node.replica().current(), partition);
+        tokio::select! {
+            biased;
+            _ = total.first() => {}
+            () = work.readiness.until_ready(partition, &committee, round) => {}
+        }
+    }
+}

@@ -14,7 +14,7 @@ use futures::future::join_all;
 use ledgerline_client::weigh;
 use ledgerline_committee::{Context, Halt, Input, Program, one_of_each_and_extra};
 use ledgerline_engine::{Conclusion, Progress};
-use ledgerline_ledger::{Answer, Attested, Entry, Milestone, Opening, Outcome, PartitionId, Rejection, Rules};
+use ledgerline_ledger::{Answer, Attested, Entry, Milestone, Opening, Outcome, Rejection, Rules};
 use ledgerline_messages::rounds::Order;
 use ledgerline_messages::wire;
 use ledgerline_query::{Outputs, Plan, Refusal, Sums};
@@ -25,7 +25,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 use super::ballot::Ballot;
-use super::collector::Collector;
+use super::collector::{Collector, until_summed};
 use super::masks::Supply;
 use super::post::Post;
 use super::ranks::Ranks;
@@ -242,8 +242,7 @@ impl Home {
         let previous = (leg.round.kept() > 0).then(|| self.ranks.before(round));
         let totals = collector.start(branches.clone(), &mut tasks);
         let conclude = async {
-            join_all(branches.iter().zip(&totals).map(|(&branch, total)| self.until_summed(branch, round, total)))
-                .await;
+            until_summed(work, round, &branches, &totals).await;
             join_all(previous.iter().map(|previous| previous.first())).await;
             self.stopwatch.end(round, Phase::Totals);
             self.announce(round).await;
@@ -268,16 +267,6 @@ impl Home {
             tokio::join!(conclusion.fill(work, running, pace, || program.remake_inputs()), over)
         };
         tokio::join!(conclude, supervise(&mut tasks));
-    }
-
-    /// Waits until a partition says that it has its total, or else until that is here.
-    async fn until_summed(&self, partition: PartitionId, round: u32, total: &Slot<Stowed<Shares>>) {
-        let committee = Work::committee(&self.work.node.replica().current(), partition);
-        tokio::select! {
-            biased;
-            _ = total.first() => {}
-            () = self.work.readiness.until_ready(partition, &committee, round) => {}
-        }
     }
 
     /// Has the log take a round's [`Opening`]. The job waits for that, so the members take no turns to post it.

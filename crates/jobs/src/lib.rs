@@ -21,6 +21,7 @@ mod figures;
 mod home;
 mod masks;
 mod memo;
+mod offer;
 mod partial_sum;
 mod partition;
 mod pieces;

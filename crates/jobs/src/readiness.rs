@@ -1,4 +1,4 @@
-//! Which partitions have their totals, by their members' word. The home then has the log take a round's opening while the totals travel.
+//! Which partitions have summed a round, by their members' word. The home then has the log take a round's opening while the totals travel.
 
 use std::collections::BTreeMap;
 
@@ -19,7 +19,7 @@ impl Readiness {
         }
     }
 
-    /// Waits until 2t+1 of a committee have said that they have a round's total. A word may be lost, so that may be for ever.
+    /// Waits until 2t+1 of a committee have said that they have summed a round. A word may be lost, so that may be for ever.
     pub(crate) async fn until_ready(&self, partition: PartitionId, committee: &Committee, round: u32) {
         let is_ready = |words: &BTreeMap<_, _>| {
             let seats = committee.members.iter().enumerate();

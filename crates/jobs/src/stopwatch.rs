@@ -23,7 +23,7 @@ pub(super) enum Phase {
     Sum,
     /// Getting the totals of the partitions below.
     Gather,
-    /// At the home: hearing that every branch has its total.
+    /// At the home: hearing that every partition has summed.
     Totals,
     Opening,
     Transfer,

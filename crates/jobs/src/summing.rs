@@ -10,7 +10,6 @@ use futures::future::join_all;
 use futures::stream::{self, FuturesUnordered};
 use futures::{FutureExt, StreamExt};
 use ledgerline_engine::CHUNKS_OF_A_JOB;
-use ledgerline_ledger::Snapshot;
 use ledgerline_messages::rounds::Order;
 use ledgerline_seat::cuts::{Cut, Term};
 use ledgerline_sharing::{Digest, Shares};
@@ -22,8 +21,9 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::chunks::SumChunk;
 use super::collector::Collector;
-use super::cover::{SendSums, Sums};
+use super::cover::Sums;
 use super::disk_mask_pool::Loan;
+use super::offer::offer;
 use super::pieces::Pieces;
 use super::post::{Post, Rows};
 use super::restoring::{self, Needs, Restored};
@@ -32,7 +32,7 @@ use super::slices::{Slices, Slicing};
 use super::slot::{Backoff, Slot};
 use super::stopwatch::Phase;
 use super::tree::Tree;
-use super::work::{Duty, Leg, Work, supervise};
+use super::work::{Duty, Leg, supervise};
 use super::{partial_sum, slicer};
 use crate::blocking;
 
@@ -141,7 +141,8 @@ impl Summing {
             let slices: usize = self.chunks.iter().map(|chunk| chunk.slices.offers().count()).sum();
             let fell_back = self.post.crews.fallen();
             tracing::info!(?job, round, partition, ?took, gaps, slices, fell_back, "summed a round");
-            tokio::join!(self.send(&tree, &children), self.mend(), self.repeat(&again, &children))
+            let offering = offer(&self.post, &self.leg, &tree, &self.sums, &children);
+            tokio::join!(offering, self.mend(), self.repeat(&again, &children))
         };
         tokio::join!(
             summing,
@@ -391,29 +392,5 @@ impl Summing {
     async fn has_rows(&self, index: usize) -> bool {
         let chunk = self.chunks[index].clone();
         blocking(move || chunk.has_rows()).await
-    }
-
-    /// Offers the total to whichever committee is above.
-    async fn send(&self, tree: &Tree, children: &[Arc<Slot<Stowed<Shares>>>]) {
-        let Post { work, committee, place, partition, .. } = &*self.post;
-        join_all(children.iter().map(|child| child.first())).await;
-        if !children.is_empty() {
-            self.post.stopwatch.end(self.leg.number, Phase::Gather);
-        }
-        let offer = |above| async move {
-            let total = SendSums {
-                len: self.leg.round.sums(),
-                sums: self.sums.clone(),
-                children: Some(children.to_vec()),
-                trusts_receivers: work.trust(tree.parent(*partition), &above),
-            };
-            let task = work.task(&self.leg, Duty::Transfer(*partition, tree.digest()), &above, Some(committee));
-            let _sending = work.tasks.start(task, above.n() + place, total);
-            if tree.branches().contains(partition) && self.sums.gaps().is_empty() {
-                work.say_ready(&above, *partition, self.leg.number);
-            }
-            std::future::pending().await
-        };
-        work.whenever(|current: &Snapshot| Work::committee(current, tree.parent(*partition)), offer).await;
     }
 }

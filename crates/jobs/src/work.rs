@@ -280,10 +280,10 @@ impl Work {
         self.node.replica().until(|current| (self.is_test || is_logged(current)).then_some(())).await
     }
 
-    /// Tells the home, this node too, that the node has a partition's total.
-    pub(crate) fn say_ready(&self, home: &Committee, partition: PartitionId, round: u32) {
+    /// Tells the committee above, this node too, that the node has summed a partition's round, and that the partitions below have.
+    pub(crate) fn say_ready(&self, above: &Committee, partition: PartitionId, round: u32) {
         let ready = Ready { job: self.id, partition, round };
-        self.node.tell_fellows(home, &Message::Ready(ready));
+        self.node.tell_fellows(above, &Message::Ready(ready));
         self.take_ready(&self.node.id(), ready);
     }
 

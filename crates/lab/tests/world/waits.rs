@@ -73,3 +73,10 @@ fn the_stock_is_made_again_though_jobs_end_more_often_than_that_takes() {
     let run = Run::new(7, 4000, 1);
     assert!(run.logged("unbroken", &["masks are in stock", "shelf=3"]).len() >= 7, "{}", run.report);
 }
+
+#[test]
+fn the_log_is_asked_for_an_opening_while_totals_are_still_on_their_way_to_the_branches() {
+    let run = Run::new(4, 0, 4);
+    let [gathered, summed] = [r#"phase="gather""#, r#"phase="totals""#].map(|words| run.logged("calm", &[words]));
+    assert!(summed[0] < gathered[0], "{} s late", summed[0] - gathered[0]);
+}
