@@ -148,6 +148,17 @@ impl Post {
         TURN * self.work.tasks.turn(&self.committee, occasion)
     }
 
+    /// Ends once the log has taken another re-sharing than it has now, and the seat has read that.
+    pub(crate) fn topped_up(&self, seat: &Seat) -> impl Future<Output = ()> {
+        let (replica, count) = (self.work.node.replica(), |it: &Snapshot| Some(self.custody(it)?.resharings.count()));
+        let before = count(&replica.current());
+        async move { seat.reach(&*replica.until(|now| (count(now) != before).then(|| now.clone())).await).await }
+    }
+
+    fn custody<'a>(&self, current: &'a Snapshot) -> Option<&'a Custody> {
+        current.state.partition(self.partition).ok()?.custody(self.tenure)
+    }
+
     /// Whether a node sits on the committee that this one sends to.
     pub(crate) fn obeys(&self, node: &PublicKey) -> bool {
         let current = self.work.node.replica().current();

@@ -22,14 +22,15 @@ pub(super) struct Slot<O> {
     results: watch::Sender<VecDeque<(Digest, Arc<O>, Place)>>,
     wanted: Notify,
     hurried: Notify,
+    refreshed: Notify,
     /// Whether the others have a result, and this member is [excused](super::excuses).
     excused: watch::Sender<bool>,
 }
 
 impl<O> Slot<O> {
     pub(crate) fn new() -> Arc<Self> {
-        let (results, wanted, hurried, excused) = Default::default();
-        Arc::new(Self { results, wanted, hurried, excused })
+        let (results, wanted, hurried, refreshed, excused) = Default::default();
+        Arc::new(Self { results, wanted, hurried, refreshed, excused })
     }
 
     /// One for another run of the same task, which begins with these results.
@@ -93,6 +94,11 @@ impl<O> Slot<O> {
         self.hurried.notify_one();
     }
 
+    /// Has it tell those who are calling the roll that what this member holds has changed.
+    pub(crate) fn refresh(&self) {
+        self.refreshed.notify_one();
+    }
+
     /// Has the task's worker go for another result. The future, which need not be awaited, ends when there is one.
     pub(crate) fn refill(&self) -> impl Future<Output = ()> + use<O> {
         let mut results = self.results.subscribe();
@@ -118,6 +124,7 @@ impl<O> Slot<O> {
             tokio::select! {
                 () = self.wanted.notified() => running.coordinate_at(if self.is_empty() { pace } else { Pace::Behind }),
                 () = self.hurried.notified() => running.coordinate_at(Pace::Behind),
+                () = self.refreshed.notified() => running.refresh(),
                 report = running.next() => match report {
                     Report::Done { name, coordinator, output } => self.keep(name, coordinator, output),
                     Report::Excused => _ = self.excused.send_replace(true),

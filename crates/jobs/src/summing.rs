@@ -11,6 +11,7 @@ use futures::stream::{self, FuturesUnordered};
 use futures::{FutureExt, StreamExt};
 use ledgerline_engine::CHUNKS_OF_A_JOB;
 use ledgerline_messages::rounds::Order;
+use ledgerline_seat::Seat;
 use ledgerline_seat::cuts::{Cut, Term};
 use ledgerline_sharing::{Digest, Shares};
 use ledgerline_tasks::Pace;
@@ -50,6 +51,7 @@ const BREATH: Duration = Duration::from_millis(250);
 
 pub(super) struct Summing {
     post: Arc<Post>,
+    seat: Arc<Seat>,
     leg: Arc<Leg>,
     /// Behind, if the round began before this node started, or before this committee sat.
     pace: Pace,
@@ -106,7 +108,7 @@ impl Summing {
         };
         let before = post.results_before(rows, leg.number);
         let chunks = rows.cuts.iter().cloned().zip(before.iter().cloned()).enumerate().map(chunk).collect();
-        Self { sums, post, leg, pace, chunks, loan, front: Arc::default() }
+        Self { sums, post, seat: rows.seat.clone(), leg, pace, chunks, loan, front: Arc::default() }
     }
 
     /// It never ends. `again` is told when too few members hold the same sums.
@@ -147,6 +149,7 @@ impl Summing {
         tokio::join!(
             summing,
             self.renew_pieces(lacking),
+            self.heed_top_ups(),
             partial_sum::share(&self.post, &self.leg, &self.sums),
             supervise(&mut tasks)
         );
@@ -278,9 +281,35 @@ impl Summing {
         tokio::select! {
             biased;
             () = self.post.excuses.withdrawn() => {}
-            () = self.fill_gaps(unexcused) => self.post.excuses.withdrawn().await,
+            () = self.keep_filling_gaps(unexcused) => self.post.excuses.withdrawn().await,
         }
-        self.fill_gaps(|_| true).await;
+        self.keep_filling_gaps(|_| true).await;
+    }
+
+    /// Tries again after each top-up, while the round lasts. It may be that nobody had all of a chunk's rows.
+    async fn keep_filling_gaps(&self, is_wanted: impl Fn(&usize) -> bool) {
+        loop {
+            let topped_up = self.post.topped_up(&self.seat);
+            self.fill_gaps(&is_wanted).await;
+            if !self.sums.gaps().iter().any(&is_wanted) {
+                return;
+            }
+            tokio::select! {
+                biased;
+                () = self.post.work.until_logged(self.leg.number + 1) => return,
+                () = topped_up => {}
+            }
+        }
+    }
+
+    /// A top-up gives every member other sharings. Those who are calling the roll would hear of that only at their next call, seconds later.
+    async fn heed_top_ups(&self) {
+        let mut topped_up = self.post.topped_up(&self.seat);
+        while !self.sums.gaps().is_empty() {
+            topped_up.await;
+            topped_up = self.post.topped_up(&self.seat);
+            self.sums.gaps().into_iter().take(CHUNKS_OF_A_JOB).for_each(|index| self.sums.chunks[index].refresh());
+        }
     }
 
     async fn fill_gaps(&self, is_wanted: impl Fn(&usize) -> bool) {

@@ -75,6 +75,14 @@ fn the_stock_is_made_again_though_jobs_end_more_often_than_that_takes() {
 }
 
 #[test]
+fn a_job_that_waits_for_a_top_up_goes_on_as_soon_as_the_log_has_that() {
+    for seed in [2, 12, 22, 32] {
+        let run = Run::new(7, 800, seed);
+        assert!(run.length("topped up") < run.jobs("calm")[0] + 0.3, "{}", run.report);
+    }
+}
+
+#[test]
 fn the_log_is_asked_for_an_opening_while_totals_are_still_on_their_way_to_the_branches() {
     let run = Run::new(4, 0, 4);
     let [gathered, summed] = [r#"phase="gather""#, r#"phase="totals""#].map(|words| run.logged("calm", &[words]));
