@@ -1,10 +1,13 @@
 //! The public record of questions. Anybody who has the charter can read it, and all of it is proved against the log.
 
 use std::collections::HashMap;
+use std::convert::Infallible;
 use std::sync::Arc;
 
 use ledgerline_committee::PublicKey;
-use ledgerline_ledger::{Abort, Answer, Era, Event, JobId, JobRequest, Outcome, Position, Record, Snapshot, Stage};
+use ledgerline_ledger::{
+    Abort, Answer, Era, Event, History, JobId, JobRequest, Outcome, Position, Record, Snapshot, Stage,
+};
 use ledgerline_query::budget::metered;
 use ledgerline_query::{Plan, Question, Refusal};
 
@@ -161,14 +164,34 @@ impl Client {
     pub(super) async fn ending_so_far(&self, job: JobId) -> Standing {
         loop {
             let closed = |current: &Arc<Snapshot>| current.state.jobs().get(&job).is_none().then(|| current.clone());
-            let current = self.replica().until(closed).await;
+            let mut seen = None;
+            let current = tokio::select! {
+                biased;
+                never = self.note_ending(job, &mut seen) => match never {},
+                current = self.replica().until(closed) => current,
+            };
+            let seen = seen.filter(|(era, _)| *era == current.state.era());
             let standing = match current.state.jobs().finished(&job) {
+                Some(_) if let Some((_, standing)) = seen => Some(standing),
                 Some(finished) => end_in(self.public_record(finished.record).await).map(|(_, standing)| standing),
                 None => self.look_back_for(job).await.map(|listed| listed.standing),
             };
             match standing {
                 None | Some(Standing::Open(_)) => self.replica().until(|now| knows(now, job).then_some(())).await,
                 Some(ended) => return ended,
+            }
+        }
+    }
+
+    /// Notes how a job ends, and in which era, if this client applies that block itself. It then need ask no node for the record.
+    async fn note_ending(&self, job: JobId, seen: &mut Option<(Era, Standing)>) -> Infallible {
+        let mut steps = self.replica().subscribe();
+        loop {
+            let Ok(step) = steps.recv().await else { continue };
+            let filed = step.applied.iter().filter_map(|it| it.outcome.as_ref().ok()?.filed.as_ref());
+            let public = filed.filter(|it| matches!(it.history, History::Public(_)));
+            if let Some((_, standing)) = public.filter_map(|it| end_in(it.record.clone())).find(|it| it.0 == job) {
+                *seen = Some((step.reached.state.era(), standing));
             }
         }
     }

@@ -83,6 +83,13 @@ fn a_job_that_waits_for_a_top_up_goes_on_as_soon_as_the_log_has_that() {
 }
 
 #[test]
+fn the_analyst_has_the_answer_one_hop_after_the_council() {
+    let run = Run::new(4, 800, 3);
+    let answered = run.span("calm").0 + run.jobs("calm")[0];
+    assert!(answered - run.logged("calm", &[r#"phase="publish""#])[0] < 0.06, "{}", run.report);
+}
+
+#[test]
 fn the_log_is_asked_for_an_opening_while_totals_are_still_on_their_way_to_the_branches() {
     let run = Run::new(4, 0, 4);
     let [gathered, summed] = [r#"phase="gather""#, r#"phase="totals""#].map(|words| run.logged("calm", &[words]));
