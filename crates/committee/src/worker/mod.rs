@@ -324,10 +324,16 @@ impl<P: Program> Worker<P> {
     }
 
     /// Answers the first coordinator unasked. Either this or its call comes second, so it does not matter who is ready first.
+    ///
+    /// A sender does not know whom the receivers have passed over, and by the time that it is ready they call only every few seconds.
+    /// So it answers the first t+1.
     fn volunteer(&mut self) {
-        if let Some(first) = self.turns().into_iter().next().filter(|&first| first != self.me) {
-            self.answer(first, 0, None);
-        }
+        let (me, others) = (self.me, if self.task.computes(self.me) { 0 } else { self.task.committee.t() });
+        self.turns()
+            .into_iter()
+            .take(1 + others)
+            .filter(|&seat| seat != me)
+            .for_each(|seat| self.answer(seat, 0, None));
     }
 
     fn answer_call(&mut self, coordinator: Place, serial: u32) {

@@ -90,8 +90,9 @@ fn the_analyst_has_the_answer_one_hop_after_the_council() {
 }
 
 #[test]
-fn the_log_is_asked_for_an_opening_while_totals_are_still_on_their_way_to_the_branches() {
+fn the_log_is_asked_for_an_opening_as_totals_set_out_and_no_sender_waits_for_a_second_call() {
     let run = Run::new(4, 0, 4);
     let [gathered, summed] = [r#"phase="gather""#, r#"phase="totals""#].map(|words| run.logged("calm", &[words]));
     assert!(summed[0] < gathered[0], "{} s late", summed[0] - gathered[0]);
+    assert!(run.jobs("slow")[3] < run.jobs("calm")[3] + 0.4, "{}", run.report);
 }
