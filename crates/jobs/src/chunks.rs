@@ -50,7 +50,7 @@ pub(super) struct SumChunk {
     pub(crate) excuses: Arc<Excuses>,
     pub(crate) crews: Arc<Crews>,
     pub(crate) fallback: Fallback,
-    /// Those who lack what the round before has kept.
+    /// Those who lack its batches, or what the round before has kept.
     pub(crate) outsiders: Seats,
     pub(crate) spill_store: Arc<SpillStore>,
     pub(crate) memory: usize,

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use ledgerline_committee::{Committee, Place, PublicKey};
 use ledgerline_engine::{ChunkLimit, Lookup, Portion, Round, Summed};
-use ledgerline_ledger::{Custody, Partition, PartitionId, Snapshot, Summary};
+use ledgerline_ledger::{Custody, Partition, PartitionId, Seats, Snapshot, Summary};
 use ledgerline_query::Rate;
 use ledgerline_seat::archived::Sought;
 use ledgerline_seat::cuts::{Cut, cut_with_packs, name_of_cuts};
@@ -146,6 +146,13 @@ impl Post {
     /// How long this member leaves it to others to ask for what they may all lack, on some occasion.
     pub(crate) fn turn(&self, occasion: &Digest) -> Duration {
         TURN * self.work.tasks.turn(&self.committee, occasion)
+    }
+
+    /// The members who lack some of a chunk's batches by the log, and so would let their turns go by. That is nobody, unless over t are left.
+    pub(crate) fn lacking(&self, cut: &Cut) -> Seats {
+        let (current, all) = (self.work.node.replica().current(), Seats::from_iter(0..self.committee.n()));
+        let holders = self.custody(&current).map(|custody| custody.holders_of_all(&cut.batches));
+        all.without(holders.filter(|it| it.count() > self.committee.t()).unwrap_or(all))
     }
 
     /// Ends once the log has taken another re-sharing than it has now, and the seat has read that.

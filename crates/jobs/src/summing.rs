@@ -87,7 +87,7 @@ impl Summing {
             let rank = first_rank + index as u64;
             SumChunk {
                 fallback: post.crews.fallback(rank),
-                outsiders: post.crews.outsiders(&post, rank, &before),
+                outsiders: post.crews.outsiders(&post, rank, &before).iter().chain(post.lacking(&cut).iter()).collect(),
                 restored: rows.restoration.as_ref().and_then(|it| Restored::new(it, &needs, &cut)),
                 seat,
                 round,

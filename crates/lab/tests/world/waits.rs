@@ -83,6 +83,12 @@ fn a_job_that_waits_for_a_top_up_goes_on_as_soon_as_the_log_has_that() {
 }
 
 #[test]
+fn no_job_waits_for_the_turn_of_a_member_that_lacks_a_batch() {
+    let run = Run::new(7, 800, 3);
+    assert!(run.jobs("lacking")[13] < run.jobs("calm")[0] + 1.0, "{}", run.report);
+}
+
+#[test]
 fn the_analyst_has_the_answer_one_hop_after_the_council() {
     let run = Run::new(4, 800, 3);
     let answered = run.span("calm").0 + run.jobs("calm")[0];
