@@ -46,8 +46,10 @@ impl<P: Program> Worker<P> {
         let theirs = self.following.get_mut(&member).and_then(|following| following.run.as_mut());
         if let Some(run) = theirs.filter(|run| run.attempt.setting.id == *attempt && run.attempt.is_running()) {
             run.attempt.halt(Halt::Spoilt);
-            // One that has stalled has had its marks. With these as well, a single staller would cost an honest coordinator its turn.
-            if run.waited < STALL - 1 {
+            // One that has stalled has had its marks, and one that has lost a member had no choice. Else a single fault would cost honest
+            // coordinators their turns.
+            let has_lost_one = run.attempt.setting.plan.crew(&self.task).iter().any(|place| run.lost.contains(place));
+            if run.waited < STALL - 1 && !has_lost_one {
                 self.host.suspect_list.mark_coordinator(self.node(member), GIVING_UP);
             }
             return self.follow_up(member);

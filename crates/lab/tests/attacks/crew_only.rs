@@ -241,6 +241,27 @@ fn one_stalled_attempt_costs_an_honest_coordinator_no_turn() {
 }
 
 #[test]
+fn nor_does_giving_one_up_for_a_member_whose_link_has_broken() {
+    let wastes_turns = |is_broken: bool| {
+        let (mut stage, _, roll) = staged(N, &input(), CUBES);
+        let (bench, committee) = (SuspectList::default(), stage.sim.cast.task.committee.clone());
+        bench.mark_coordinator(committee.members[roll[0]].id, 2.0);
+        stage.sim.set_suspect_list(roll[2], bench.clone());
+        stage.rewrite(roll[1], |_, _| None);
+        let attempt = stage.begin().attempt(&stage.sim.cast.task);
+        stage.sim.crash_at(stage.sim.now(), roll[0]);
+        if is_broken {
+            stage.sim.kill_at(stage.sim.now(), Duration::ZERO, roll[1]);
+        }
+        stage.sim.run_for(TIMEOUT / 4);
+        stage.send(roll[0], roll[2], Message::Abstention(attempt));
+        stage.sim.run_for(TIMEOUT / 4);
+        bench.wastes_turns(&committee, &committee.members[roll[0]].id)
+    };
+    assert_eq!([false, true].map(wastes_turns), [true, false]);
+}
+
+#[test]
 fn a_second_plan_is_no_reason_to_fall_back() {
     let (mut stage, fallbacks, roll) = staged(N, &input(), CUBES);
     stage.begin();
