@@ -122,10 +122,11 @@ impl Repairer {
     /// all. So that has a class of its own, with neither the queues of any bulk nor the waits that those stretch.
     fn is_urgent(&self, to: u64, batches: &Ranges) -> bool {
         let current = self.seat.node.replica().current();
-        custody_of(&self.seat, &current).is_some_and(|(partition, _)| partition.tenure == to)
-            && !self.seat.can_remake(batches)
-            && batches.count() <= Load::MAX_BATCHES
-            && self.seat.stored_len(batches) <= PART
+        custody_of(&self.seat, &current).is_some_and(|(partition, _)| partition.tenure == to) && self.is_small(batches)
+    }
+
+    fn is_small(&self, batches: &Ranges) -> bool {
+        !self.seat.can_remake(batches) && batches.count() <= Load::MAX_BATCHES && self.seat.stored_len(batches) <= PART
     }
 
     /// How this member calls its fellows about some batches that their committee lacks.

@@ -167,7 +167,9 @@ impl Repairer {
             leader: seat,
             rotation: (repair_session.nonce as usize).wrapping_add(part),
             is_hopeful: repair_session.is_hopeful,
-            is_urgent: self.is_urgent(repair_session.to, &repair_session.batches),
+            // Heirs may be seated while a rescue is on its way, and their waits for a small one then go by the top-ups' lag.
+            is_urgent: self.is_urgent(repair_session.to, &repair_session.batches)
+                || (repair_session.rescue && self.is_small(&repair_session.batches)),
             has_time: seat == self.seat.place && self.short_of(&repair_session.batches, &current).is_empty(),
             senders: senders.n(),
             held: None,
