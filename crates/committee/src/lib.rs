@@ -55,4 +55,4 @@ pub use scheduler::{Grant, Scheduler, budget};
 pub use task::{Input, Place, Plan, Program, Task, Ticket};
 pub use upload::{Upload, UploadError};
 pub use verdict::{Evidence, Offence, Verdict};
-pub use worker::{Event, Host, SuspectList, WaitingRoom, Worker};
+pub use worker::{Event, Host, Slowness, SuspectList, WaitingRoom, Worker};

@@ -57,7 +57,7 @@ impl Excuses {
 
 #[cfg(test)]
 mod tests {
-    use ledgerline_committee::{EpochKey, Member, PublicKey};
+    use ledgerline_committee::{EpochKey, Member, PublicKey, Slowness};
 
     use super::*;
 
@@ -65,7 +65,7 @@ mod tests {
     fn excuses(slow: &[u8]) -> Excuses {
         let member = |index| Member { id: PublicKey([index; 32]), epoch_key: EpochKey([0; 32]) };
         let suspect_list = SuspectList::default();
-        slow.iter().for_each(|&index| suspect_list.note_pauses(member(index).id, 300));
+        slow.iter().for_each(|&index| suspect_list.note_slowness(member(index).id, Slowness::LEAST));
         Excuses::new(Committee { members: (0..10).map(member).collect() }, suspect_list)
     }
 

@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use ledgerline_committee::message::Envelope;
 use ledgerline_committee::pouch::Pouch;
-use ledgerline_committee::{Class, PublicKey, Signature, Verdict};
+use ledgerline_committee::{Class, PublicKey, Signature, Slowness, Verdict};
 use ledgerline_council::{CertifiedBlock, Letter};
 use ledgerline_ledger::{
     CertifiedSnapshot, DatedSignature, Decree, Entry, Era, History, Item, PartitionId, Position, Proved, Ranges,
@@ -57,8 +57,8 @@ pub enum Message {
     Rate(u64),
     /// Within a committee that is testing a large upload.
     Passed(Passed),
-    /// The sender has lately lost so many thousandths of its time to pauses.
-    Pauses(u16),
+    /// How the sender has lately kept others waiting.
+    Slowness(Slowness),
 }
 
 /// How much of a large upload the sender knows to be valid.

@@ -76,11 +76,11 @@ impl Parts {
             Message::Rate(rate) if self.standing(&from) == Standing::Node => {
                 self.tasks.suspect_list().note_rate(from, Some(rate))
             }
-            Message::Pauses(share) if self.standing(&from) == Standing::Node => {
-                self.tasks.detector.pauses.hear(from, share)
+            Message::Slowness(word) if self.standing(&from) == Standing::Node => {
+                self.tasks.detector.timekeeper.hear(from, word)
             }
             Message::Hello | Message::Pouch(_) | Message::Decreed(_) => {}
-            Message::Lagging(_) | Message::Rate(_) | Message::Pauses(_) => {}
+            Message::Lagging(_) | Message::Rate(_) | Message::Slowness(_) => {}
             Message::Task(envelope) => self.tasks.deliver(from, envelope, frame),
             Message::Ready(ready) => self.jobs.take_ready(&from, ready),
             Message::Vote(vote) => self.jobs.take_vote(&from, &vote),

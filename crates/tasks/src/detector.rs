@@ -21,7 +21,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::lock;
-use crate::pauses::Pauses;
+use crate::timekeeper::Timekeeper;
 use crate::timing::{Lags, Scope};
 
 /// Time is counted in these, so that a pause of this node's own counts for little.
@@ -42,8 +42,8 @@ pub type Neighbours = fn(&State, PublicKey, bool) -> Vec<PublicKey>;
 
 /// What a node knows of its peers' silences.
 pub struct Detector {
-    /// What each says of its own pauses.
-    pub pauses: Pauses,
+    /// What each says of its own slowness.
+    pub timekeeper: Timekeeper,
     node: Arc<Node>,
     suspect_list: SuspectList,
     lags: Arc<Lags>,
@@ -75,8 +75,8 @@ struct Record {
 impl Detector {
     pub(crate) fn new(node: Arc<Node>, suspect_list: SuspectList, lags: Arc<Lags>) -> Arc<Self> {
         let (peers, suspects, changed) = Default::default();
-        let pauses = Pauses::new(node.clone(), suspect_list.clone());
-        Arc::new(Self { pauses, node, suspect_list, lags, peers, suspects, changed })
+        let timekeeper = Timekeeper::new(node.clone(), suspect_list.clone());
+        Arc::new(Self { timekeeper, node, suspect_list, lags, peers, suspects, changed })
     }
 
     /// Notes that bytes have come from a node.
@@ -174,7 +174,7 @@ impl Detector {
         tokio::select! {
             never = self.probe_by_turns() => never,
             never = self.probe_during_jobs(neighbours) => never,
-            never = self.pauses.run(|| self.fellows(&self.node.replica().current().state), || self.last_heard_in_job()) => never,
+            never = self.timekeeper.run(|| self.fellows(&self.node.replica().current().state), || self.last_heard_in_job()) => never,
         }
     }
 
@@ -240,7 +240,7 @@ impl Detector {
     fn is_spared(&self, id: &PublicKey) -> bool {
         let current = self.node.replica().current();
         let is_spared = |(_, custody, _): (_, &Custody, _)| self.suspect_list.is_better_spared(&custody.committee, id);
-        self.suspect_list.pauses(id) > 0 && current.state.custodies_of(*id).any(is_spared)
+        self.suspect_list.slowness(id).paused > 0 && current.state.custodies_of(*id).any(is_spared)
     }
 
     fn has_answered(&self, id: &PublicKey) -> bool {

@@ -105,9 +105,12 @@ impl<P: Program> Driver<P> {
             while let Some(delivery) = first.take().or_else(|| deliveries.try_recv().ok()) {
                 self.waiting.push(delivery.sender(), delivery);
             }
+            self.note_backlog();
             if let Some(delivery) = self.waiting.pop() {
                 match delivery {
-                    Delivery::Message { from, envelope, _held } => self.worker.receive(self.elapsed(), &from, envelope),
+                    Delivery::Message { from, envelope, _held, .. } => {
+                        self.worker.receive(self.elapsed(), &from, envelope)
+                    }
                     Delivery::Loss(node, _room) => self.worker.lose(&node),
                 }
                 self.pass_on_events();
@@ -125,6 +128,15 @@ impl<P: Program> Driver<P> {
         let due = self.worker.tick(self.elapsed());
         self.pass_on_events();
         if self.waiting.is_empty() { self.origin + due } else { self.origin }
+    }
+
+    /// Counts the time for which over t members have been ahead of this one. Fewer could be liars who only say much.
+    fn note_backlog(&self) {
+        let mut arrivals = Vec::from_iter(self.waiting.heads().filter_map(Delivery::arrival));
+        arrivals.sort_unstable();
+        if let Some(&since) = arrivals.get(self.task.committee.t()).filter(|_| self.class == Class::Job) {
+            self.tasks.detector.timekeeper.note_backlog(since);
+        }
     }
 
     fn elapsed(&self) -> Duration {

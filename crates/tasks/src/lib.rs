@@ -4,7 +4,6 @@ mod court;
 pub mod detector;
 mod driver;
 mod line;
-pub mod pauses;
 pub mod quorum;
 mod route;
 mod running;
@@ -13,6 +12,7 @@ pub mod siren;
 pub mod spill;
 mod strain;
 mod threads;
+pub mod timekeeper;
 pub mod timing;
 mod turns;
 
@@ -224,7 +224,7 @@ impl Tasks {
             && let Ok(room) = route.room[envelope.from].clone().try_acquire_owned()
         {
             lock(&route.lost).remove(&from);
-            _ = route.inbox.send(Delivery::Message { from, envelope, _held: (room, frame) });
+            _ = route.inbox.send(Delivery::Message { from, envelope, arrived: Instant::now(), _held: (room, frame) });
         }
     }
 
@@ -258,7 +258,7 @@ impl Tasks {
             }) => {
                 // A coordinator in another committee is no fellow.
                 if task.source().seat_of(to).is_none() {
-                    self.detector.pauses.tell(to);
+                    self.detector.timekeeper.tell(to);
                 }
                 // It is sent again with each upload that comes, and lists them all.
                 self.node.send_latest(to, class, &message, Digest::of("roll call", &(id, from, place, serial)).0);

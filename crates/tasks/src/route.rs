@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
-use ledgerline_committee::message::Envelope;
+use ledgerline_committee::message::{Envelope, Message};
 use ledgerline_committee::{PublicKey, SuspectList, Task};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::Instant;
@@ -49,6 +49,7 @@ pub(crate) enum Delivery {
     Message {
         from: PublicKey,
         envelope: Envelope,
+        arrived: Instant,
         _held: (OwnedSemaphorePermit, Bytes),
     },
     /// The link to this node has broken.
@@ -59,5 +60,13 @@ impl Delivery {
     pub fn sender(&self) -> PublicKey {
         let (Self::Message { from, .. } | Self::Loss(from, _)) = self;
         *from
+    }
+
+    /// When it came, if it is a step's.
+    pub fn arrival(&self) -> Option<Instant> {
+        match self {
+            Self::Message { envelope: Envelope { message: Message::Step { .. }, .. }, arrived, .. } => Some(*arrived),
+            _ => None,
+        }
     }
 }

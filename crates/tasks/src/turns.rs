@@ -27,6 +27,11 @@ impl<K: PartialEq, T> Turns<K, T> {
         item
     }
 
+    /// Each sender's first item.
+    pub fn heads(&self) -> impl Iterator<Item = &T> {
+        self.0.iter().filter_map(|(_, items)| items.front())
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use super::{DEFERRED, STALL, SuspectList, Worker};
+use super::{DEFERRED, STALL, Slowness, SuspectList, Worker};
 use crate::{Committee, Grant, Halt, Place, Program, PublicKey};
 
 /// How many times as much a wait counts when its cause has no excuse.
@@ -63,7 +63,7 @@ impl<P: Program> Worker<P> {
     ///
     /// Honest members earn a strike now and then, while known laggards are in no crew and earn none. So laggards come last
     /// at first. But liars can get the honest marked, so in the end strikes decide.
-    pub(super) fn distrust(&self, place: Place) -> (bool, u64, Option<(bool, u16)>) {
+    pub(super) fn distrust(&self, place: Place) -> (bool, u64, Option<(bool, Slowness)>) {
         let (strike, lag) =
             (self.host.suspect_list.latest_strike(&self.node(place)), self.consult(place, SuspectList::lag));
         (self.coordinating.serial < DEFERRED && (lag.is_some() || self.is_barred(place)), strike, lag)

@@ -5,6 +5,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use super::marks::Marks;
 use super::probation::Probations;
+use super::slowness::{Slowness, Words};
 use crate::{Committee, PublicKey, USUAL_RATE};
 
 /// Who has been slow, absent or named. A node keeps one for all its tasks; clones share it.
@@ -29,18 +30,12 @@ struct Opinion {
     absent: BTreeSet<PublicKey>,
     /// The bytes a second that each says it can send.
     rates: BTreeMap<PublicKey, u64>,
-    /// The thousandths of its time that each says it has lately lost to pauses.
-    pauses: BTreeMap<PublicKey, u16>,
+    words: Words,
     /// The senders of transfers that have been inconclusive since a new liar was last named.
     needed: BTreeSet<PublicKey>,
 }
 
 impl SuspectList {
-    /// A member that loses under so many thousandths of its time is as good as any. One pause of a second comes to about that.
-    pub const FEWEST_PAUSES: u16 = 32;
-    /// With so many, a round beside it takes longer than that round and the one before it do without it.
-    const MOST_PAUSES: u16 = 450;
-
     /// Notes a checked verdict on a node, which is also a strike.
     pub fn name(&self, node: PublicKey) {
         let number = self.strike(node);
@@ -81,36 +76,32 @@ impl SuspectList {
         self.opinion().rates.get(node).map_or(USUAL_RATE, |&rate| rate.min(USUAL_RATE))
     }
 
-    /// Takes a node's word on the thousandths of its time that it has lately lost to pauses.
-    pub fn note_pauses(&self, node: PublicKey, thousandths: u16) {
-        self.opinion().pauses.insert(node, thousandths);
+    /// Takes a node's word on how it has kept others waiting.
+    pub fn note_slowness(&self, node: PublicKey, word: Slowness) {
+        self.opinion().words.0.insert(node, word);
     }
 
-    /// What a node has last said of those.
-    pub fn pauses(&self, node: &PublicKey) -> u16 {
-        self.opinion().pauses.get(node).copied().unwrap_or(0)
+    /// What a node has last said of that.
+    pub fn slowness(&self, node: &PublicKey) -> Slowness {
+        self.opinion().words.of(node)
     }
 
-    /// Whether a member is slow by its own word, on which all agree. It keeps pausing, or its line has under two thirds of the usual
+    /// Whether a member is slow by its own word, on which all agree. It keeps pausing or falls behind, or its line has under two thirds of the usual
     /// one, and of those of 2t+1 of its committee. Without t such members the others have half as much again to send, which is still quicker.
     /// A liar's word can make only itself so, or a member that honest ones outdo.
     pub fn is_slow(&self, committee: &Committee, node: &PublicKey) -> bool {
-        self.is_outdone(committee, self.rate(node) * 3 / 2) || self.keeps_pausing(committee, node)
+        let falls_behind = self.opinion().words.falls_behind(committee, node);
+        falls_behind || self.keeps_pausing(committee, node) || self.is_outdone(committee, self.rate(node) * 3 / 2)
     }
 
     /// Whether its line has under half, or it pauses a lot. Measured rates swing by a third, so no work is thrown away for less.
     pub(super) fn is_very_slow(&self, committee: &Committee, node: &PublicKey) -> bool {
-        let pauses_a_lot = self.pauses(node) >= Self::MOST_PAUSES && self.keeps_pausing(committee, node);
+        let pauses_a_lot = self.slowness(node).paused >= Slowness::MOST_PAUSED && self.keeps_pausing(committee, node);
         self.is_outdone(committee, self.rate(node) * 2) || pauses_a_lot
     }
 
-    /// Whether a member loses over twice the time that half of its committee do, and is among the t that lose most.
     fn keeps_pausing(&self, committee: &Committee, node: &PublicKey) -> bool {
-        let own = self.pauses(node);
-        let others = || committee.members.iter().map(|member| (self.pauses(&member.id), member.id));
-        own >= Self::FEWEST_PAUSES
-            && others().filter(|other| other.0 < own / 2).count() >= committee.n().div_ceil(2)
-            && others().filter(|&other| other > (own, *node)).count() < committee.t()
+        self.opinion().words.keeps_pausing(committee, node)
     }
 
     /// Whether a member keeps pausing, and there is a crew without the likes of it. Its next pause is then not waited out.
@@ -120,9 +111,9 @@ impl SuspectList {
     }
 
     /// Orders laggards, the better first. Those who are slow only by their word are at least not known to stall.
-    pub(super) fn lag(&self, committee: &Committee, node: &PublicKey) -> Option<(bool, u16)> {
+    pub(super) fn lag(&self, committee: &Committee, node: &PublicKey) -> Option<(bool, Slowness)> {
         let is_late = self.opinion().lateness.stands_out(committee, node);
-        (is_late || self.is_slow(committee, node)).then(|| (is_late, self.pauses(node)))
+        (is_late || self.is_slow(committee, node)).then(|| (is_late, self.slowness(node)))
     }
 
     fn is_outdone(&self, committee: &Committee, bar: u64) -> bool {

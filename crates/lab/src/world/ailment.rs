@@ -62,7 +62,7 @@ fn alternate(machine: usize, case: Case) {
         }
         let it = &mut kernel.machines[machine];
         match case.ailment {
-            Ailment::Dropping(..) => it.line.side ^= 1,
+            Ailment::Dropping(..) => it.line.side = if it.line.side == 0 { 1 + machine as u8 } else { 0 },
             _ => it.is_paused ^= true,
         }
         let is_away = it.is_paused || it.line.side != 0;
