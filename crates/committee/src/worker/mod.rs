@@ -371,7 +371,8 @@ impl<P: Program> Worker<P> {
     fn is_deferring(&self, coordinator: Place) -> bool {
         self.following.iter().filter(|(other, _)| **other != coordinator).any(|(&other, following)| {
             let alive = following.run.as_ref().is_some_and(|run| run.is_alive());
-            alive && following.joined <= DEFERRED && !self.coordinates_badly(other)
+            let is_passed_over = if other == self.me { self.is_slow(other) } else { self.coordinates_badly(other) };
+            alive && following.joined <= DEFERRED && !is_passed_over
         })
     }
 
