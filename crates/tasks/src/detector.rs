@@ -236,7 +236,7 @@ impl Detector {
         !lock(&self.peers).get(id).is_some_and(is_recent)
     }
 
-    /// Whether a node's late answers come of pauses that are not to be waited out, and so earn it no patience.
+    /// Whether a node's late answers come of pauses that are not to be waited out, and so earn it no patience in a job.
     fn is_spared(&self, id: &PublicKey) -> bool {
         let current = self.node.replica().current();
         let is_spared = |(_, custody, _): (_, &Custody, _)| self.suspect_list.is_better_spared(&custody.committee, id);
@@ -279,11 +279,13 @@ impl Detector {
             }
             let before = std::mem::replace(&mut heard, self.heard(&id));
             silence = if heard == before { silence + TICK } else { Duration::ZERO };
-            overdue = if self.is_overdue(&id, silence) { overdue + 1 } else { 0 };
+            let is_overdue = self.is_overdue(&id, silence);
+            let is_spared = silence >= TICK * PATIENCE_IN_A_JOB && self.is_spared(&id);
+            overdue = if is_overdue || is_spared { overdue + 1 } else { 0 };
             if overdue == 1 {
                 self.look_around(id);
             }
-            let is_missed = silence >= TICK * PATIENCE;
+            let is_missed = is_overdue && silence >= TICK * PATIENCE;
             if overdue % FELLOWS == 1 && (is_missed || self.has_job(&self.node.replica().current().state)) {
                 lock(&self.suspects).insert(id, silence);
                 self.give_up(id, is_missed);
@@ -315,10 +317,8 @@ impl Detector {
         if silence < TICK * PATIENCE_IN_A_JOB {
             return false;
         }
-        let is_spared = self.is_spared(id);
         // A false suspicion costs a job or a rescue some of its timeouts, so the longer those are, the surer it must be.
-        let classes = [Class::Rescue, Class::Job].into_iter().filter(|_| !is_spared);
-        let (lags, peers) = (Vec::from_iter(classes.map(|class| self.lags.all(class))), lock(&self.peers));
+        let (lags, peers) = ([Class::Rescue, Class::Job].map(|class| self.lags.all(class)), lock(&self.peers));
         let time = |id: &PublicKey| {
             peers
                 .get(id)
@@ -328,7 +328,7 @@ impl Detector {
         let mut times = Vec::from_iter(self.fellows(&current.state).iter().map(time));
         times.sort();
         let usual = times.iter().nth_back(times.len() / 3).copied().flatten();
-        silence >= 3 * usual.max(time(id).filter(|_| !is_spared)).unwrap_or_default()
+        silence >= 3 * usual.max(time(id)).unwrap_or_default()
     }
 
     /// Probes all the fellows when one newly fails to answer.

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use super::doubts::Doubts;
-use super::{Event, STALL, Worker, patience};
+use super::{Event, STALL, SuspectList, Worker, patience};
 use crate::message::Message;
 use crate::task::MOST_INPUTS;
 use crate::{Class, Halt, Input, Place, Plan, Program, PublicKey, Ticket};
@@ -400,6 +400,12 @@ impl<P: Program> Worker<P> {
         }
     }
 
+    /// Whether enough who are no laggards offered the inputs of its last plan.
+    pub(super) fn has_spare_senders(&self) -> bool {
+        let prompt = self.coordinating.holders.iter().filter(|&&sender| !self.is_laggard(sender));
+        prompt.count() >= self.program.fewest_holders(self.task.source())
+    }
+
     /// Tells the leader of a transfer if under 2t+1 senders are of use. A rescue can do without the others.
     fn count_senders(&mut self, is_of_use: impl Fn(&Self, Place) -> bool) {
         let (needed, senders) = (self.task.source().quorum(), self.task.committee.n()..self.task.places());
@@ -419,7 +425,9 @@ impl<P: Program> Worker<P> {
             self.events.push_back(Event::Inconclusive);
         }
         self.count_senders(|worker, sender| {
-            let is_only_slow = worker.is_slow(sender) && worker.is_innocent(sender);
+            let is_only_slow = worker.is_slow(sender)
+                && worker.is_innocent(sender)
+                && !worker.consult(sender, SuspectList::is_very_slow);
             worker.coordinating.holders.contains(&sender) && (worker.is_wanted(sender) || is_only_slow)
         });
         // Once every liar has spoilt an attempt, the crew has one only for want of others, and hurrying will not help.

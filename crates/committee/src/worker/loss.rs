@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use ledgerline_sharing::Digest;
 
-use super::{Run, STALL, Worker};
-use crate::{Halt, Place, Program, PublicKey};
+use super::{Run, STALL, SuspectList, Worker};
+use crate::{Halt, Place, Plan, Program, PublicKey};
 
 /// The timeouts that a coordinator is taken to waste by giving an attempt up. The honest do so now and then, and a liar must not
 /// escape the marks for a stalled one.
@@ -22,6 +22,7 @@ impl<P: Program> Worker<P> {
             (0..self.task.places()).filter(|&place| place != self.me && self.node(place) == *node).collect();
         places.iter().for_each(|&place| self.coordinating.strike_off(place));
         places.iter().for_each(|&place| _ = self.lost.entry(place).or_insert(self.now));
+        let places = Vec::from_iter(places.into_iter().filter(|&place| !self.cannot_spare(place)));
         for run in self.following.values_mut().filter_map(|following| following.run.as_mut()) {
             let was_alive = run.is_alive();
             run.lost.retain(|place| !places.contains(place));
@@ -33,6 +34,18 @@ impl<P: Program> Worker<P> {
         if self.following.values().all(|following| following.tickets.serials().next().is_none()) {
             self.volunteer();
         }
+    }
+
+    /// Whether a member that keeps pausing is in an attempt, though one has been given up for that. Others may then only seem able to
+    /// take its place, and lack the inputs. So its pauses are waited out, or no attempt that outlasts the gaps between them would end.
+    fn cannot_spare(&mut self, place: Place) -> bool {
+        let speaks = |plan: &Plan| plan.rank(&self.task, place).is_some() || plan.senders(&self.task).contains(&place);
+        let is_held_up =
+            |run: &Run<_>| run.is_alive() && !run.lost.contains(&place) && speaks(&run.attempt.setting.plan);
+        self.following.values().filter_map(|following| following.run.as_ref()).any(is_held_up)
+            && self.program.sole_coordinator().is_none()
+            && self.consult(place, SuspectList::is_better_spared)
+            && !self.spared.insert(place)
     }
 
     /// Those whose links have broken, and who have since said nothing in this task for some time, in which this member's own attempt

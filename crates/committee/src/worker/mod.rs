@@ -145,6 +145,8 @@ pub struct Worker<P: Program> {
     notices: Notices,
     /// Those whose links have broken since it last heard from them. Each has when, or when its own attempt last got further.
     lost: BTreeMap<Place, Duration>,
+    /// Those for whose pauses an attempt has been given up.
+    spared: BTreeSet<Place>,
     backlog: Backlog,
     to_self: VecDeque<Message>,
     events: VecDeque<Event<P::Output>>,
@@ -176,6 +178,7 @@ impl<P: Program> Worker<P> {
             reported: BTreeSet::new(),
             notices: Notices::default(),
             lost: BTreeMap::new(),
+            spared: BTreeSet::new(),
             backlog: Backlog::default(),
             to_self: VecDeque::new(),
             events: VecDeque::new(),

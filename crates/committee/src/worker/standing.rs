@@ -157,9 +157,13 @@ impl<P: Program> Worker<P> {
         }
         let others = |places: Vec<Place>| places.into_iter().filter(|&place| !self.is_laggard(place)).count();
         let is_replaceable = |&place: &Place| {
-            let has_others =
-                !self.task.computes(place) || others(plan.members(&self.task)) >= self.task.committee.quorum();
-            let has_excuse = run.attempt.has_excuse() && !self.consult(place, SuspectList::is_very_slow);
+            let has_others = match self.task.computes(place) {
+                true => others(plan.members(&self.task)) >= self.task.committee.quorum(),
+                false => !self.is_slow(place) || self.has_spare_senders(),
+            };
+            // A later attempt has it only for want of others.
+            let is_spare = plan.serial == 0 && self.consult(place, SuspectList::is_very_slow);
+            let has_excuse = run.attempt.has_excuse() && !is_spare;
             has_others && self.is_laggard(place) && !has_excuse
         };
         let is_own = coordinator == self.me;

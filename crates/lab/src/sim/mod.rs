@@ -171,7 +171,12 @@ impl<P: Program> Sim<P> {
     /// Kills a place's process so that its links break, which the others notice after `lag`.
     pub fn kill_at(&mut self, at: Duration, lag: Duration, place: Place) {
         self.crash_at(at, place);
-        (0..self.nodes.len()).for_each(|other| self.schedule(at + lag, other, Action::Lose(place)));
+        self.give_up_at(at + lag, place);
+    }
+
+    /// Has the others take a place for lost, as when it has been silent for a while.
+    pub fn give_up_at(&mut self, at: Duration, place: Place) {
+        (0..self.nodes.len()).for_each(|other| self.schedule(at, other, Action::Lose(place)));
     }
 
     /// Starts a place's process, unless it is running.
