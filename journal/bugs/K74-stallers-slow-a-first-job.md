@@ -28,6 +28,11 @@ Three more were built, and run on the first job of `attacks/laggards.rs`, with f
 
 Shorter timeouts help most, and stand for the best that any estimate of the latency could do. They would have honest members struck on a busy machine. Fewer marks alone also brought the stallers back in later jobs.
 
+**Among 22.** Seven stallers once made a first median on home links take 63 and 97 s, which was 10 to 15 times the calm one. With the fallback by chunk and the rules for [slow members](../slow-members.md),
+`bench home --committee 22 --rows 10000 --seed 11 --measure jobs,stallers --only median --runs 2` took 33 s and then 19, for 9. That is one run on a busy machine, with fewer trips, so it does not show a gain.
+The second job sent twice the bytes, and no masks were stocked after it, which was not traced. In the simulator, with all nodes restarted before each job, first medians and regressions among 22 took 6.1 to 7.6 s, where calm ones take about 4.0 and 2.7.
+A slow member's own word does nothing here, since a staller gives none.
+
 **Test.** `attacks/laggards.rs`, in `open_bugs`.
 
 **The test of a restarted member,** K74's other half, retried until a baton came in time. It now restarts the member once, after the others have summed the round, and that member must be handed every chunk.
