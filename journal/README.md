@@ -116,6 +116,7 @@ One file for each decision: the problem, the options that were tried, their numb
 - [Never without a summary](standing-summaries.md): a summary outlasts handoffs and erasures
 - [A summary that is late, or missing](summaries-on-time.md): room on the disk, jobs without a pause, the first making, and free pages
 - [Running figures for the median driver](running-figures.md): each driver's rate before and after each upload
+- [Slow members](slow-members.md): a member tells of its own pauses, and is left out of crews until they end
 
 ## Links
 
@@ -125,6 +126,7 @@ One file for each decision: the problem, the options that were tried, their numb
 - [Windows that heed only a standing queue](standing-queues.md): jitter does not shrink those windows
 - [A home's address changes](moving-addresses.md): nodes learn their own new addresses
 - [Floods on a whole network](floods.md): what a node's peers and strangers can cost it
+- [Lines that never idle](lines-that-never-idle.md): classes share a line by weight alone, and small top-ups have their own
 
 ## Repair
 
@@ -246,3 +248,4 @@ One file for each decision: the problem, the options that were tried, their numb
 - [Earlier runs](earlier-runs.md)
 - [What the first release's fixes cost](what-the-first-fixes-cost.md)
 - [What surviving bad disks cost](cost-of-surviving-bad-disks.md)
+- [One machine, made hard](hard-bench.md): one committee of 22 beside slow members and in storms, with each wait beside its limit

@@ -71,6 +71,9 @@ those that are open, and [an earlier table](../earlier-figures.md#what-the-fixes
 - [FJ1 to FJ9. The rebuilt importer dropped money, overrode a no, and refused clean files](FJ1-FJ9-the-rebuilt-importer.md)
 - [PY1. An approved covariance of drivers' totals still gave one driver's trip](PY1-covariance-gives-a-trip.md)
 - [FS6. A storm undid most handoffs under way](FS6-halfway-by-batches.md)
+- [FS11. The log held live newcomers absent during a storm](FS11-newcomers-absent.md)
+- [FS2, UL13. A repair beside jobs left most of each line idle](FS2-UL13-idle-lines.md)
+- [TS1. A job never ended if it needed a member that kept pausing](TS1-a-needed-pauser.md)
 
 ## Fixed
 
@@ -445,3 +448,5 @@ those that are open, and [an earlier table](../earlier-figures.md#what-the-fixes
 - [MD2. Shares on failing disks could be given up once those nodes were stopped to be mended](MD2-stopped-to-be-mended.md)
 - [PG50. The page's full file called cities withheld that the question had left out](PG50-unasked-cities-as-withheld.md)
 - [RP1. Restarts amid the test of a large upload strand it](RP1-restarts-strand-a-large-upload.md)
+- [SC2. Members who kept pausing cost a job far more than dead ones](SC2-pausing-members.md)
+- [SC3. A member whose line was once slow stayed out of every crew](SC3-once-slow-for-good.md)
