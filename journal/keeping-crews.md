@@ -51,7 +51,7 @@ Four medians beside two stallers among seven took the same 16.6 s and 44.6 MB wi
 **The second run at full size had the first two changes, the second with its fault, and was no faster.** On busier hosts, with 11 partitions moving, the windowed median took 271 s.
 Of 32 partitions 31 fell back in its first round, which took 51 s in the typical one. We do not know why so many did, and cannot rule the second change out. The round after then took 24 s, where the first run's fallen partitions took 30 to 40.
 
-**Still open:** a step that outlasts four timeouts, as on a slow disk, still has the job fall back. And a member that is really lost takes two crews in three with it, and those chunks repeat the earlier rounds. In the third round that added 23% to the whole job's bytes, among 7 and among 22.
+A step that outlasted four timeouts still had the job fall back, until [that went by chunk and by evidence](falling-back.md). **Still open:** a member that is really lost takes two crews in three with it, and those chunks repeat the earlier rounds. In the third round that added 23% to the whole job's bytes, among 7 and among 22.
 
 ## The median driver's figures
 

@@ -34,5 +34,8 @@ The member that was first in turn as a job's task began is waited for in its fir
 **A second cause,** of the test's limit on bytes. A pause of 2 s in a large step drew a second complaint, which goes to every witness, and on waking the dealers sent each a copy: 20 and 29 MB in a job of 230.
 A crew-only attempt now puts that complaint off while its job bears a pause.
 
-**Still open.** A member that was passed over after a pause can be first in turn again in the next round. It lacks what the crew has kept, so that chunk repeats its earlier rounds, for 8% of the bytes (seed 3).
-A second plan for one chunk still has the whole job fall back.
+**A third cause,** of an attempt too many. One stall marked an honest coordinator twice, for the stall and for giving up, which made it stand out. The next in turn then planned beside its retry. It is now marked once.
+
+[Since then](../falling-back.md) a member that was passed over has no turn at a chunk whose columns it lacks, and a second plan has nothing fall back.
+
+**Still open.** Two callers of a transfer can still plan within 50 ms of each other after a pause. That was one seed of the first ten, and cost 2% of the bytes.
