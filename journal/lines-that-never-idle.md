@@ -65,6 +65,8 @@ The class has 8 of the 16 MB that rescues were sure of. The first attempt of a c
 
 - **That a job would lose by its share.** Three times the weight gave it 2% in the simulator, and nothing that could be told from noise on real TCP. It loses by delay.
 - **That a throttle which only a job's bulk sets off would be the best mend.** A median's bulk comes in bursts that are over before the queues have drained, so it was worse than a plain two thirds.
+- **That the new class changed nothing for rescues.** A small rescue set out as a rescue, and once its heirs were seated their waits for it went by the top-ups' lag, which was none.
+  At 250 kbit/s a second member then led it too, and five seeds of six sent 40 to 50 MB for 22 to 28. An existing test showed it. A small rescue now goes as a top-up from its start, and sends 24 to 28.
 - **That a top-up's lane could be shown on lines of 2 Mbit/s.** The windows' assured rates are those of a usual line. On so narrow a one every class waits in the same queue at the downlink.
 
 ## A test that changed
