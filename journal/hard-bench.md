@@ -60,3 +60,36 @@ These are single runs, on an AMD EPYC of 32 virtual cores. The slow members' poo
 | a receipt's p99 then | 10.5 | 10.5 | 10.1 |
 
 **Three dead cost far more than five,** since a handoff with up to three vacancies gave way to jobs, and one with more did not. Its jobs were hardly slower than in the calm, and the links were about two fifths full.
+
+## Against the first version
+
+This is `bb9df71` against `eacec218`, three times each, by turns, on that machine. The first version has no `bench home`, so it is loopback with no slow member, and each commit's own lab drove it, on new seeds.
+
+    ledgerline-lab bench --nodes 16 --rows 200000 --contributions 12500 --runs 1 --pause 3 --only median,dated-median,regression,filtered-regression
+
+| Seconds | `bb9df71` | `eacec218` | `08c48623`, [earlier](reference-runs.md#against-the-first-version) |
+| --- | --- | --- | --- |
+| median by city | 3.56, 3.62, 3.57 | 1.84, 1.79, 1.72 | 1.86 to 1.97 |
+| the same, from a day | 7.00, 7.03, 7.21 | 1.88, 1.98, 1.86 | 1.98 to 2.09 |
+| regression | 0.35, 0.38, 0.34 | **0.46, 0.47, 0.45** | 0.50 to 0.52 |
+| the same, without one platform | 1.08, 1.17, 1.13 | 0.48, 0.50, 0.49 | 0.50 to 0.57 |
+| a second's receipts: median | 0.11, 0.10, 0.11 | **0.14, 0.13, 0.12** | 0.15 to 0.16 |
+| loading | 18.8, 19.2, 19.3 | **40.4, 39.1, 39.3** | 42.3 to 43.5 |
+| a node's most memory, MB | 211, 213, 215 | **376, 389, 395** | 374 to 412 |
+
+So the changes for slow members that `eacec218` has cost a calm committee nothing that shows here.
+
+## The commands
+
+Both programs are release builds with the patch, which does nothing without its variable. The newer lab drives both, with a folder for each program and pool.
+
+    git apply journal/hard-bench.patch && cargo build --release
+    B="ledgerline-lab bench home --hard --seed 11 --program PROGRAM"
+    $B --rows 130000 --cities 512 --keep LARGE --measure status
+    $B --rows 40000 --cities 128 --keep SMALL --measure status
+    SHRINK_CHUNKS=12 $B --rows 130000 --cities 512 --keep LARGE --measure slow-handoff     # on 12 cores
+    $B --rows 40000 --cities 128 --keep SMALL --measure storm --storm 8,5 --patience 130   # on 10 others, meanwhile
+    $B --rows 40000 --cities 128 --keep SMALL --measure storm --storm 3 --patience 160     # on the last 10
+
+Preparing the pools takes six minutes for one program, and a run five. The runs under [Before](#before) had seed 7. Side by side a node has about half a core and uses a third, where at full size it had two thirds.
+The runs of the two older commits with slow members were cut off by our own time limit, after their last job. So they printed no bytes, and the answers of their last part may not have been checked.
