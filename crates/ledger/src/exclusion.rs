@@ -510,19 +510,19 @@ impl Exclusions {
     /// Keeps withdrawn uploads from the committees that have just been `drawn`, which gives a driver's new tenure, if it has one and a
     /// withdrawal that took effect at some position may be erased.
     ///
-    /// That is put off for an open job that needs them, unless it was postponed or named its version: those could go on for months.
+    /// That is put off for an open job that needs them, unless it was postponed, is long deferred or named its version: those could go on for months.
     /// One of those that is being opened may need its sums again. It puts the erasure off once, and its version is barred at once.
     pub(crate) fn erase(
         &mut self,
         rules: Rules,
         open: &[Job],
-        was_postponed: impl Fn(&Job) -> bool,
+        lingers: impl Fn(&Job) -> bool,
         drawn: impl Fn(&PublicKey, Position) -> Option<u64>,
     ) {
         let versions_of = |wanted: &dyn Fn(&&Job) -> bool| -> Ranges {
             open.iter().filter(wanted).filter_map(|job| Some(job.stage.version()?.position.0)).collect()
         };
-        let in_use = versions_of(&|job| job.request.version.is_none() && !was_postponed(job));
+        let in_use = versions_of(&|job| job.request.version.is_none() && !lingers(job));
         let being_opened = versions_of(&|job| job.is_being_opened());
         for (driver, removals) in &mut self.drivers {
             for index in 0..removals.len() {

@@ -324,7 +324,7 @@ impl Jobs {
             charge_ms,
             tenant,
             restoring: Restoring::default(),
-            awaiting: BTreeMap::new(),
+            awaiting: Default::default(),
         });
         self.release(self.open.len() - 1, reviewers, present);
         self.admit_waiting(present);

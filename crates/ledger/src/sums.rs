@@ -62,7 +62,7 @@ impl SumsTests {
         let began_ms = if present.rules.has(Feature::OwnTestClock) { present.time_ms } else { job.began_ms };
         self.running = Some((
             job.id,
-            Job { id, stage, is_test: true, widest, began_ms, awaiting: BTreeMap::new(), ..job.clone() },
+            Job { id, stage, is_test: true, widest, began_ms, awaiting: Default::default(), ..job.clone() },
         ));
         self.turns.extend(job.tenant.takers().map(|taker| (taker, self.begun)));
         self.begun += 1;

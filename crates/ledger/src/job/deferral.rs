@@ -7,7 +7,7 @@ use std::io::{self, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{Job, JobId, Jobs, Stage};
+use super::{Job, JobId, Jobs, LEAST_RUN_MS, Stage};
 use crate::present::Present;
 use crate::sums::Testing;
 use crate::{Lane, Partition, PartitionId, Rejection, Seats, Statement};
@@ -33,7 +33,7 @@ impl Statement for Deferral {
 
 /// What one committee's members have said of one job.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Awaited {
+struct Awaited {
     tenure: u64,
     /// The oldest that any has named. By the newest, a liar could have the job begin in vain whenever a batch arrives.
     first: u64,
@@ -41,7 +41,13 @@ pub(crate) struct Awaited {
     defers: bool,
 }
 
-pub(crate) type Awaiting = BTreeMap<PartitionId, Awaited>;
+/// What the state has of one job's deferrals.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Awaiting {
+    partitions: BTreeMap<PartitionId, Awaited>,
+    /// When it was first deferred. Each new committee of a partition that cannot be rescued defers it afresh.
+    since_ms: Option<u64>,
+}
 
 impl Partition {
     /// Whether a committee sits, and has yet to be given some batch from `first` on.
@@ -53,7 +59,12 @@ impl Partition {
 impl Job {
     /// Whether it is back in the queue until some partition has been rescued.
     pub fn is_deferred(&self) -> bool {
-        self.awaiting.values().any(|it| it.defers)
+        self.awaiting.partitions.values().any(|it| it.defers)
+    }
+
+    /// Whether it has been deferred for as long as it could have run. No erasure waits for it then, since the rescue may never end.
+    pub(crate) fn is_long_deferred(&self, now_ms: u64) -> bool {
+        self.is_deferred() && self.awaiting.since_ms.is_some_and(|since_ms| now_ms >= since_ms + LEAST_RUN_MS)
     }
 
     /// A round that liars may have seen must reach the log first. And one that reads the archive keeps no other from a place.
@@ -77,7 +88,7 @@ impl Jobs {
             Err(Rejection::Outdated)
         } else if !self.open[index].may_be_deferred() {
             Err(Rejection::NotDue)
-        } else if self.open[index].awaiting.get(&word.partition).is_some_and(|it| it.seats.contains(seat)) {
+        } else if self.open[index].awaiting.partitions.get(&word.partition).is_some_and(|it| it.seats.contains(seat)) {
             Err(Rejection::Repeated)
         } else {
             Ok(index)
@@ -87,15 +98,19 @@ impl Jobs {
     /// Takes that word. Like any in the queue, a deferred job has no deadline.
     pub(crate) fn defer(&mut self, index: usize, word: Deferral, (seat, t): (usize, usize), present: Present) {
         let (job, Deferral { partition, tenure, first, .. }) = (&mut self.open[index], word);
-        let (first, seats) =
-            job.awaiting.get(&partition).map_or((first, Seats::default()), |it| (first.min(it.first), it.seats));
+        let (first, seats) = job
+            .awaiting
+            .partitions
+            .get(&partition)
+            .map_or((first, Seats::default()), |it| (first.min(it.first), it.seats));
         let defers = seats.count() == t;
-        job.awaiting.insert(partition, Awaited { tenure, first, seats: seats.with(seat), defers });
+        job.awaiting.partitions.insert(partition, Awaited { tenure, first, seats: seats.with(seat), defers });
         if !defers {
             return;
         }
         job.stage = Stage::Queued(job.stage.version().expect("a running job is admitted"));
         job.deadline_ms = None;
+        job.awaiting.since_ms.get_or_insert(present.time_ms);
         job.unable.clear();
         if job.testing == Testing::Begun {
             job.testing = Testing::Due;
@@ -106,13 +121,16 @@ impl Jobs {
 
     /// Whether any job awaits what has come, or a committee that sits no more.
     pub(crate) fn has_stale_deferrals<'a>(&self, partition: impl Fn(PartitionId) -> &'a Partition) -> bool {
-        self.open.iter().flat_map(|job| &job.awaiting).any(|(&id, it)| !partition(id).awaits(it.tenure, it.first))
+        self.open
+            .iter()
+            .flat_map(|job| &job.awaiting.partitions)
+            .any(|(&id, it)| !partition(id).awaits(it.tenure, it.first))
     }
 
     /// Forgets those, and begins the jobs that can go on.
     pub(crate) fn resume<'a>(&mut self, partition: impl Fn(PartitionId) -> &'a Partition, present: Present) {
         for job in &mut self.open {
-            job.awaiting.retain(|&id, it| partition(id).awaits(it.tenure, it.first));
+            job.awaiting.partitions.retain(|&id, it| partition(id).awaits(it.tenure, it.first));
         }
         self.fill_places(present);
     }

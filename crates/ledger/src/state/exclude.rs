@@ -188,7 +188,9 @@ impl State {
         let drawn = |driver: &PublicKey, effective| {
             new_tenure(self.partition_of(driver).ok().filter(|it| !waits || it.has_subtracted(effective))?)
         };
-        exclusions.erase(self.rules(), self.jobs.open(), |job| self.extension.postponed.contains_key(&job.id), drawn);
+        let lingers =
+            |job: &crate::Job| self.extension.postponed.contains_key(&job.id) || job.is_long_deferred(now.time_ms);
+        exclusions.erase(self.rules(), self.jobs.open(), lingers, drawn);
         self.exclusions = exclusions.into();
         crate::summary::confine(self.rules(), &mut self.partitions, &self.exclusions);
         self.recount_contributors(network);

@@ -2,6 +2,7 @@
 
 use ledgerline_ledger::*;
 
+use crate::exclusions::{driver, withdraw};
 use crate::fixture::*;
 use crate::schedule::{HEAVY, HOUR_MS, abort_all, ask, open, reach, running};
 
@@ -99,4 +100,26 @@ fn a_sums_test_that_waits_for_a_rescue_makes_way_for_the_next_and_is_not_refused
     assert_eq!((test(&log), abort_all(&mut log)), (None, vec![]));
     log.carry_in(FIRST, 1, 0, ALL);
     assert_eq!(test(&log).map(|it| it.1), asked(&log, scan));
+}
+
+#[test]
+fn a_deferred_job_puts_an_erasure_off_only_for_as_long_as_it_could_have_run() {
+    let mut log = Log::founded(8, 0);
+    let saved = log.save(0..1, ALL);
+    let job = ask(&mut log, 0, HEAVY).unwrap();
+    withdraw(&mut log, 0, saved);
+    log.lose_quorum();
+    let is_erased_after = |log: &mut Log, hours| {
+        (0..2).for_each(|seat| log.defer(job, seat, 0).unwrap());
+        log.run_for(hours * HOUR_MS);
+        log.wait(GRACE_MS);
+        log.chime().unwrap();
+        log.registration_of(0..8, &[]);
+        let tenure = log.first().incoming().expect("the handoff is stuck").tenure;
+        log.apply(&log.handover_in(FIRST, tenure, Stride::Seat, ALL)).unwrap();
+        log.state.exclusions().is_erased(tenure, &driver(0), saved)
+    };
+    assert!(!is_erased_after(&mut log, 3));
+    assert!(is_erased_after(&mut log, 2));
+    assert_eq!(abort_all(&mut log), [(job, Abort::Erased)]);
 }
