@@ -1,6 +1,6 @@
 # H8. One committee without its quorum stops every job until its partition has moved
 
-**Status:** no fix is possible for the wait; that it might never end is fixed
+**Status:** no fix is possible for a scan's wait; that it might never end is fixed. Standard questions wait [only for the summary](FS5-standard-questions-stop.md)
 
 **Found by.** The review of crashes and hangs at db05a7c.
 
