@@ -11,7 +11,7 @@ It falls whenever most peers report a queue, and that may be their own: a job's 
 A member may also be struck or marked in the seconds before it knows that its line is narrow, and those lapse only after some twenty jobs.
 
 **Fix.** A member *sounds* its line (`net/src/sounding.rs`). It sends filler to its fellows, in the lowest class, for a second at a time and for as long as the estimate grows by a tenth.
-It does so before it first announces a narrow line, and then every 15 s while a job runs, and otherwise every five minutes (`tasks/src/line.rs`).
+It does so before it first announces a narrow line, and then every 15 s while a job runs, and otherwise every five minutes (`tasks/src/line.rs`). Those gaps [grow](TS2-sounding-for-ever.md) while it stays narrow.
 Its word that the line has recovered counts as a first term of probation served. Each term is four times the last, so a liar that says the same gets its first chance sooner, and no more of them.
 
 | Option | Why not, or why |
@@ -33,5 +33,5 @@ Only the last two options were built. A liar's acknowledgements count for what t
 `a_sounding_finds_a_recovered_line_in_three_seconds_though_all_peers_report_a_short_queue` is in `net/src/rate/tests.rs`, and the remission's tests are in `probation.rs` and `suspect_list.rs`.
 No test holds that a healthy line is sounded before it is announced.
 
-**Cost.** A member whose line is really narrow fills it for a second or two in every 15 while jobs run, with a queue of about 60 ms. It announces a narrow line a second later.
+**Cost.** A member whose line is really narrow fills it for a second or two at each sounding, with a queue of about 60 ms. It announces a narrow line a second later.
 A line within a quarter of the bar of 33 Mbit/s may be judged either way.
