@@ -143,7 +143,7 @@ fn whoever_takes_a_senders_seat_amid_a_transfer_cannot_have_its_pieces_published
         let shares = cast.share(&[SECRET], &mut Prg::new(&SEED));
         let run: Step<Shares, Shares> = |held, cx| Box::pin(transfer_through_kings(cx, 1, Some(held)));
         let script = move |place: usize| Script { rescuing: true, ..Script::new(shares[place].clone(), run) };
-        let (mut stage, [king, _, _, _, sender, ..]) = (Stage::of(&cast, script), &usual_roll(&cast)[..]) else {
+        let (mut stage, [_, _, _, _, sender, ..]) = (Stage::of(&cast, script), &usual_roll(&cast)[..]) else {
             unreachable!()
         };
         let keys = if is_taken { taken(&cast.keys[*sender]) } else { stage.key(*sender) };
@@ -154,7 +154,9 @@ fn whoever_takes_a_senders_seat_amid_a_transfer_cannot_have_its_pieces_published
             word => Some(word),
         });
         let plan = stage.begin();
-        stage.wire.exposed(*king, &stage.wire.speech(&plan, 0, *sender).1[king])
+        // The first king's verdict may end the attempt before another has read the account.
+        let pieces = stage.wire.speech(&plan, 0, *sender).1;
+        plan.crew(&cast.task).iter().any(|king| stage.wire.exposed(*king, &pieces[king]))
     };
     assert_eq!([true, false].map(is_published), [false, true], "without its epoch key, and with it");
 }
