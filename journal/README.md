@@ -117,6 +117,8 @@ One file for each decision: the problem, the options that were tried, their numb
 - [A summary that is late, or missing](summaries-on-time.md): room on the disk, jobs without a pause, the first making, and free pages
 - [Running figures for the median driver](running-figures.md): each driver's rate before and after each upload
 - [Slow members](slow-members.md): a member tells of its own pauses, and is left out of crews until they end
+- [What a standard question waits for](the-homes-wait.md): the critical path, the home's masks, and a thin partition
+- [Falling back for one chunk, on evidence](falling-back.md): a chunk falls back only on a dispute; what unnamed liars cost
 
 ## Links
 
@@ -151,6 +153,7 @@ One file for each decision: the problem, the options that were tried, their numb
 - [How much a partition may hold](safe-size.md): uploads are refused before the risk of loss passes 0.1%
 - [Calm repairs](calm-repairs.md): only evidence brings the dearer protocol, and a load has one leader
 - [Keeping what a handoff has moved](keeping-what-has-moved.md): carrying on after a storm makes no partition whole sooner; halfway goes by bytes
+- [Answers during a rescue](answers-in-a-rescue.md): why standard questions stopped, and scans that give up their places
 
 ## The archive
 

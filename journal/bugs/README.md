@@ -74,6 +74,9 @@ those that are open, and [an earlier table](../earlier-figures.md#what-the-fixes
 - [FS11. The log held live newcomers absent during a storm](FS11-newcomers-absent.md)
 - [FS2, UL13. A repair beside jobs left most of each line idle](FS2-UL13-idle-lines.md)
 - [TS1. A job never ended if it needed a member that kept pausing](TS1-a-needed-pauser.md)
+- [FS5. Standard questions stopped during a rescue](FS5-standard-questions-stop.md)
+- [FS9. A lost or passed-over member has chunks repeat their earlier rounds](FS9-lost-crews.md)
+- [SC1, SC4, FS8. A committee fell back though nobody had lied](SC1-SC4-FS8-falling-back-for-nothing.md)
 
 ## Fixed
 
@@ -450,3 +453,5 @@ those that are open, and [an earlier table](../earlier-figures.md#what-the-fixes
 - [RP1. Restarts amid the test of a large upload strand it](RP1-restarts-strand-a-large-upload.md)
 - [SC2. Members who kept pausing cost a job far more than dead ones](SC2-pausing-members.md)
 - [SC3. A member whose line was once slow stayed out of every crew](SC3-once-slow-for-good.md)
+- [TS2. A line that is narrow for good was sounded for ever](TS2-sounding-for-ever.md)
+- [TS3. While the log stood still, a member that could not say what it had was called a holder](TS3-a-holder-that-cannot-say.md)

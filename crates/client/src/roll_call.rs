@@ -18,6 +18,8 @@ pub struct RollCall {
     answered: BTreeMap<PublicKey, bool>,
     /// Those that the log takes for holders, and that say that they have no share at all.
     pub emptied: BTreeSet<PublicKey>,
+    /// Those that it takes for holders, and that cannot say. One that has just come back with an empty disk is among them at first.
+    unsure: BTreeSet<PublicKey>,
 }
 
 impl RollCall {
@@ -28,17 +30,16 @@ impl RollCall {
         answered: BTreeMap<PublicKey, bool>,
         patience: Duration,
     ) -> Self {
-        let is_emptied = async |partition: &Partition, id: PublicKey| {
+        let ask = async |partition: &Partition, id: PublicKey| {
             let peer = follower.peer(&id).filter(|_| answered.get(&id) == Some(&true))?;
-            let has_shares = wire::call(follower.endpoint(), peer, AskStore(partition.id), patience).await.ok()??;
-            (!has_shares).then_some(id)
+            Some((id, wire::call(follower.endpoint(), peer, AskStore(partition.id), patience).await.ok().flatten()))
         };
         let partitions = current.state.partitions().filter(|_| has_stopped(current));
-        let calls = Vec::from_iter(
-            partitions.flat_map(|it| holders_of_any(it, &kept(it)).into_iter().map(|id| is_emptied(it, id))),
-        );
-        let emptied = join_all(calls).await.into_iter().flatten().collect();
-        Self { answered, emptied }
+        let calls =
+            Vec::from_iter(partitions.flat_map(|it| holders_of_any(it, &kept(it)).into_iter().map(|id| ask(it, id))));
+        let said = Vec::from_iter(join_all(calls).await.into_iter().flatten());
+        let saying = |has_shares| said.iter().filter(|it| it.1 == has_shares).map(|it| it.0).collect();
+        Self { answered, emptied: saying(Some(false)), unsure: saying(None) }
     }
 
     /// Whether a node has answered. For one that was not called, it is the log's word.
@@ -48,7 +49,7 @@ impl RollCall {
 
     /// Whether it is there, and may hold what the log says.
     pub fn may_hold(&self, state: &State, id: &PublicKey) -> bool {
-        self.is_there(state, id) && !self.emptied.contains(id)
+        self.is_there(state, id) && !self.emptied.contains(id) && !self.unsure.contains(id)
     }
 }
 

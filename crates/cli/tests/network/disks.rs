@@ -138,6 +138,17 @@ fn a_member_that_cannot_open_its_seat_is_no_holder_and_is_replaced_once_there_is
     books.check(&network);
 }
 
+#[test]
+fn nor_is_it_called_one_while_the_log_stands_still() {
+    let (network, _) = apart_from_the_council(4..8, 100);
+    let shares = seat_folder(&network, 4).join("shares");
+    network.kill(&[0, 1, 2, 3, 4]);
+    fs::remove_dir_all(&shares).and_then(|()| fs::write(&shares, "")).unwrap();
+    network.local("start", "4");
+    assert!(network.running().contains(&4));
+    eventually("it is left out", || holders(&network, &partition(&network)) == [5, 6, 7]);
+}
+
 /// Makes all of a member's segments unavailable, and returns what mends that.
 fn stop_and_fail_reads(network: &Cooperative, index: usize) -> impl FnOnce() + use<> {
     let (shares, aside) = (seat_folder(network, index).join("shares"), network.dir().join(format!("aside-{index}")));
