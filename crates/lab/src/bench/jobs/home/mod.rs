@@ -74,7 +74,8 @@ pub struct Options {
     #[arg(long, default_value_t = 7, default_value_ifs([("reference", "true", "22"), ("hard", "true", "22")]))]
     committee: u8,
     /// How many trips to load first
-    #[arg(long, default_value_t = 100_000, default_value_if("reference", "true", "1250000"))]
+    #[arg(long, default_value_t = 100_000)]
+    #[arg(default_value_ifs([("reference", "true", "1250000"), ("hard", "true", "130000")]))]
     rows: u64,
     /// How many cities
     #[arg(long, default_value_t = 512)]
