@@ -14,4 +14,8 @@ The short patience no longer counts towards being missed, which raises alarms.
 
 **Tests.** `the_pauses_of_a_member_that_is_needed_end_only_one_attempt` and `a_very_slow_sender_that_is_needed_is_waited_for`, in `attacks/slow_members.rs`.
 
-**Cost.** Each task may still lose one attempt to each needed pauser.
+The first of those was not run without the fix. The test on real processes was, and with it the scan ended in 75 and 97 s.
+
+**Cost.** Each task may still lose one attempt to each needed pauser. That scan made 12 or 13 attempts, where before SC2's fix it made 6, in 61 s.
+
+**Untried.** A coordinator could see at its first plan that too few others have offered the rows, and wait the pauser out from the start.
