@@ -24,3 +24,5 @@ In `lab/tests/attacks/crew_only.rs`: `a_broken_link_is_no_reason_to_fall_back`, 
 | Sum the chunks with whole crews first, while a member may only be pausing | members would have to agree on the window's order |
 
 A member can also die when its last note has reached the coordinator and not all of the crew. The coordinator then waits for one who waits for the dead, through four timeouts: 6 to 9 s in two runs of `world --scenario scan` with t killed, of which we traced one.
+[A patch](../falling-back.patch) ends a crew-only attempt as soon as one of its crew is lost. Those two scans then took 44.4 and 45.1 s, for 51.0 and 53.8, and their first rounds 3 s, for 9 and 11. That build had other changes too.
+It passed the tests of crews, laggards and losses. It is not applied, because it redraws every simulated test and there was no time left to run them all.
