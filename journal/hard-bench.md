@@ -61,6 +61,25 @@ These are single runs, on an AMD EPYC of 32 virtual cores. The slow members' poo
 
 **Three dead cost far more than five,** since a handoff with up to three vacancies gave way to jobs, and one with more did not. Its jobs were hardly slower than in the calm, and the links were about two fifths full.
 
+## Where the time goes
+
+This is that run of `bdde9f86`, by `bench phases`: the seconds of the first 90% of the members, added up over a job's rounds. *The tail* is from when half of them had summed until the last had, which no job waited for unless that one was needed.
+
+| | | Limit | Wait | Until the totals | Of that, summing | The tail | Masks | Concluding | The log | In all these: computing and disk | Sending |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| median by city | calm | 7.5 | 11.0 | 2.5 | 1.9 | 0.1 | 2.0 | 4.7 | 1.4 | 1.0 | 2.2 |
+| | slow, moving | | 11.6 | 2.2 | 1.8 | 1.0 | 0.8 | **6.4** | 1.5 | 1.2 | 1.7 |
+| median driver | calm | 9.0 | 14.3 | 8.1 | 7.5 | 0.1 | 0.1 | 4.4 | 1.3 | 1.9 | 2.9 |
+| | slow | | 18.1 | 7.9 | 7.2 | 0.1 | 0.0 | **8.0** | 1.6 | 2.3 | 4.3 |
+| | slow, moving | | 16.7 | 8.3 | 7.5 | 0.1 | 0.0 | 5.1 | 2.6 | 2.4 | 1.7 |
+| windowed median | calm | 12.5 | 16.1 | 11.1 | 10.4 | 0.1 | 0.0 | 3.3 | 1.2 | 4.9 | 3.3 |
+| | slow, moving | | 20.3 | 11.7 | 10.9 | 0.1 | 0.0 | **6.7** | 1.5 | 5.9 | 4.2 |
+| regression | calm | 1.3 | 2.3 | 0.4 | 0.3 | 0.0 | 0.0 | 0.8 | 0.7 | 0.1 | 0.0 |
+| | slow, moving | | 2.6 | 0.4 | 0.4 | 0.1 | 0.0 | 1.0 | 0.8 | 0.2 | 0.0 |
+
+**Members wait for half of a job or more, and what slow members add is mostly in the conclusion.** That is one attempt of many steps, with nothing beside it, so a pause in its crew is paid in full. That cause is inferred from the phases.
+In `e3dd2c2e` the totals were late too: a median had them after 6.0 s, for 2.4 in the calm, though it had summed after 3.0.
+
 ## Against the first version
 
 This is `bb9df71` against `eacec218`, three times each, by turns, on that machine. The first version has no `bench home`, so it is loopback with no slow member, and each commit's own lab drove it, on new seeds.
@@ -93,3 +112,10 @@ Both programs are release builds with the patch, which does nothing without its 
 
 Preparing the pools takes six minutes for one program, and a run five. The runs under [Before](#before) had seed 7. Side by side a node has about half a core and uses a third, where at full size it had two thirds.
 The runs of the two older commits with slow members were cut off by our own time limit, after their last job. So they printed no bytes, and the answers of their last part may not have been checked.
+
+## What stands in the way
+
+- **The conclusion,** as the table shows. Even in the calm it is two fifths of a median.
+- **The draw.** It came 32 to 37 s after three or five deaths, for a grace period of 20. That is a fixed cost, so it matters little at full size.
+- **A lost quorum.** With eight dead a median waited for nearly the whole rescue, though the partition had a summary.
+- **This benchmark is milder than the full size.** There nearly every partition fell back and scans took ten times their limit. Here no job of `e3dd2c2e` took over 2.5 times its calm wait. So meeting its targets does not show that those of the full size are met.
