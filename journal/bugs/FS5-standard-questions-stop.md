@@ -1,6 +1,6 @@
 # FS5. Standard questions stopped during a rescue
 
-**Status:** the causes that were found are fixed, in the simulator. The last three fixes are the repairs' own. It has not been run again at full size.
+**Status:** partly fixed. The last three fixes are [written, and not yet in the product](RP2-repairs-beside-faults.md).
 
 **Found by** the second run at full size.
 

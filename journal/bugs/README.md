@@ -14,6 +14,7 @@ those that are open, and [an earlier table](../earlier-figures.md#what-the-fixes
 - [AS7. The time zones are out of date](AS7-old-time-zones.md)
 - [MD3. A withdrawal's notice loses its date in the archive](MD3-a-retired-notice-has-no-date.md)
 - [PY2 to PY4. What the tests of links and of totals leave, and what they cost](PY2-PY4-what-the-test-of-links-leaves.md)
+- [RP2, FS3, FS4. Repairs crawl beside pauses, or a broken link between holders](RP2-repairs-beside-faults.md)
 
 ## Partly fixed
 
