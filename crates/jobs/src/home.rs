@@ -253,7 +253,7 @@ impl Home {
             // An answer to the roll call that came any sooner would not offer them.
             masks.ready().await;
             self.stopwatch.end(round, Phase::Masks);
-            let program = Conclude { leg, totals, previous, masks: masks.clone(), has_run: Arc::default() };
+            let program = Conclude { leg, totals, previous, masks: masks.clone(), has_tried: Arc::default() };
             let running = work.tasks.stand_by(task, place, program.clone());
             if conclusion.is_empty() {
                 drop(conclusion.refill());
@@ -315,8 +315,8 @@ struct Conclude {
     totals: Vec<Arc<Slot<Stowed<Shares>>>>,
     previous: Option<Arc<Slot<Conclusion>>>,
     masks: Arc<Supply>,
-    /// Whether this member has been in an attempt.
-    has_run: Arc<AtomicBool>,
+    /// Whether this member has been in an attempt, or passed its turn.
+    has_tried: Arc<AtomicBool>,
 }
 
 impl Conclude {
@@ -344,13 +344,21 @@ impl Program for Conclude {
     /// Only the first attempt leaves anybody out for the masks' sake. Liars could else keep the result from those for ever.
     fn choose(&self, offers: &[&[Input]], quorum: usize) -> Option<Vec<Input>> {
         let mut inputs = one_of_each_and_extra(self.inputs(), offers, quorum)?;
-        if inputs.len() == self.inputs() && !self.has_run.load(Relaxed) {
+        if inputs.len() == self.inputs() && !self.has_tried.load(Relaxed) {
             let holders =
                 Vec::from_iter(offers.iter().copied().filter(|it| inputs.iter().all(|input| it.contains(input))));
-            let is_own = |mask_batch: &Input| self.masks.offers(self.inputs()).contains(mask_batch);
-            inputs.extend(self.masks.widely_held(self.inputs(), &holders, quorum).filter(is_own));
+            let mask_batch = self.masks.widely_held(self.inputs(), &holders, quorum);
+            // A coordinator that lacks it passes its turn, and that counts as its first try.
+            let is_lacked = mask_batch.is_some_and(|it| !self.masks.offers(self.inputs()).contains(&it));
+            self.has_tried.fetch_or(is_lacked, Relaxed);
+            inputs.extend(mask_batch);
         }
         Some(inputs)
+    }
+
+    /// With one, a turn is passed to the next in turn, who takes it at once.
+    fn rotation(&self) -> Option<usize> {
+        Some(u16::from_le_bytes([self.leg.name.0[0], self.leg.name.0[1]]).into())
     }
 
     fn memory(&self) -> usize {
@@ -359,7 +367,7 @@ impl Program for Conclude {
     }
 
     async fn run(&self, cx: &mut Context) -> Result<Conclusion, Halt> {
-        self.has_run.store(true, Relaxed);
+        self.has_tried.store(true, Relaxed);
         let (inputs, stock) = match cx.inputs().split_at_checked(self.inputs()) {
             Some((inputs, [])) => (inputs, None),
             Some((inputs, [mask_batch])) => (inputs, Some(self.masks.take(&mask_batch.name).ok_or(Halt::Abstained)?)),
