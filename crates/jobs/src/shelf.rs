@@ -10,6 +10,8 @@ use tokio::time::timeout;
 
 /// Two coordinators may each make a mask batch for one shelf, and members need not get them in the same order.
 pub(super) const MASK_BATCHES_A_SHELF: usize = 2;
+/// How long after a failed attempt the next one is waited for.
+const RETRY: Duration = Duration::from_secs(3);
 
 /// Mask batches, each under the name of the attempt that made it.
 #[derive(Default)]
@@ -50,19 +52,46 @@ impl Shelf {
 
 /// The attempts at a mask batch that this member is in.
 #[derive(Clone, Default)]
-pub(super) struct Attempts(watch::Sender<()>);
+pub(super) struct Attempts {
+    under_way: watch::Sender<()>,
+    /// Whether one has begun since the last result.
+    is_owed: watch::Sender<bool>,
+}
 
 /// One of those, until this is dropped.
 pub(super) type UnderWay = watch::Receiver<()>;
 
 impl Attempts {
     pub(crate) fn begin(&self) -> UnderWay {
-        self.0.subscribe()
+        self.is_owed.send_replace(true);
+        self.under_way.subscribe()
+    }
+
+    pub(crate) fn note_result(&self) {
+        self.is_owed.send_replace(false);
+    }
+
+    /// Waits until there is none, and no other has followed one that failed. Or else for so long.
+    ///
+    /// A coordinator that gives its attempt up does not say so. If it left then, the others would be waiting in that attempt without it.
+    pub(crate) async fn seen_through(&self, patience: Duration) {
+        let mut is_owed = self.is_owed.subscribe();
+        let through = async {
+            loop {
+                self.under_way.closed().await;
+                _ = timeout(RETRY, is_owed.wait_for(|is_owed| !is_owed)).await;
+                if self.under_way.is_closed() {
+                    return;
+                }
+            }
+        };
+        _ = timeout(patience, through).await;
+        self.note_result();
     }
 
     /// Waits until there is none, or for so long.
     pub(crate) async fn ended(&self, patience: Duration) {
-        _ = timeout(patience, self.0.closed()).await;
+        _ = timeout(patience, self.under_way.closed()).await;
     }
 }
 

@@ -92,7 +92,7 @@ async fn at_each<T: Copy + PartialEq, Work: Future>(
         let now = seat.node.replica().until(|current| occasion(current, seat)).await;
         let over = seat.node.replica().until(|current| (occasion(current, seat) != Some(now)).then_some(()));
         tokio::select! {
-            () = over.then(|()| attempts.ended(OVERTIME)) => {}
+            () = over.then(|()| attempts.seen_through(OVERTIME)) => {}
             _ = work(now) => {}
         }
     }
@@ -173,6 +173,7 @@ impl Stock {
                 report = running.next() => if let Report::Done { name, output: (masks, _under_way), .. } = report {
                     tracing::info!(mask_batch = %name, shelf = index, "masks are in stock");
                     self.shelves[index].put(name, masks);
+                    self.attempts.note_result();
                 },
             }
         }
