@@ -84,6 +84,8 @@ The first hides as much of the log's time as the lower transfer takes, which is 
 
 - **Sparing members in every round.** One that is left out of a conclusion lacks its ranks. The next round's roll call waits for it, and it has the conclusion done again. A median of three rounds took 4.3 to 7.3 s so, and 3.8 to 4.2 with new masks.
 - **The roll call for masks bore no pause at first,** so one pause cost it a second attempt. A test that counts attempts found that.
+- **A coordinator that lacked the stock** had all make the masks on the spot. We thought that too rare to mend, until one draw had it in four jobs of seven. It now passes its turn, which costs 0.1 s: 21 medians took 1.8 to 2.0 s.
+- **Members went on to the next occasion as soon as an attempt had failed.** Its coordinator knows that first, so the others waited in it alone. They now stay for a retry. On 2 Mbit/s the stock was full after 5 to 13 s in six runs. Without that it took 5, 7, 25 and 25 s, and once over 28.
 - **Bearing no pause in a transfer** ([the patch](the-homes-wait.patch)). One staged case went from 4.5 s to 2.9, and two did not change. The 108 jobs had 2.76 without it, which is within their noise. It was in the last column's runs, and is not kept.
 - We expected planning, or a king's link, to show in the home's time. Neither did.
 
@@ -101,5 +103,5 @@ Weighed, and not built:
 - **The calm path is about 6.5 s at full size, before any processor time:** the first table, and a second, fuller transfer. The target of 6 needs fewer steps or bytes in the conclusion, which is arithmetic.
 - **Top-ups.** A thin partition's job still waits until 2t+1 hold every new batch. The worst of the 27 took eight times its calm wait.
 - **Medians that follow each other at one home** still make their masks beside the sums, which added 1.2 to 2 s. With 32 partitions a home has 31 jobs' time to restock.
-- A job's earlier rounds use masks only if all have them, and so does a last one whose coordinator lacks the stock. The chunks' masks on disk are still made only between jobs.
+- A job's earlier rounds use masks only if all have them. The chunks' masks on disk are still made only between jobs.
 - None of this has been timed on real processes, or at full size.

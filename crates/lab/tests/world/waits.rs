@@ -49,10 +49,7 @@ impl Run {
 }
 
 /// Making the masks would take 0.55 s more, and a turn to post the answer lasts 0.5.
-///
-/// It is an open bug that no stock is used if the member without it coordinates the conclusion.
 #[test]
-#[should_panic(expected = "the stock is not used")]
 fn a_member_without_masks_keeps_the_others_neither_from_their_stock_nor_from_posting_the_answer() {
     for seed in [0, 10] {
         let run = Run::new(7, 1600, seed);
