@@ -58,7 +58,7 @@ impl Content {
 
 impl RepairSession {
     /// The most that one leader has under way. That bounds its fellows' memory.
-    pub const LANES: usize = 6;
+    pub const LANES: usize = 9;
     /// The most parts of one that are under way. With all lanes in use, that is enough to fill the links of 22 members.
     pub const PARTS: usize = 4;
 }

@@ -184,6 +184,16 @@ impl Method {
             Self::Rescue(tables) => tables.iter().map(|&(width, rows)| SealedTable::flat_len(width, rows)).sum(),
         }
     }
+
+    /// Kings hold a few times the part, and a sender has it packed and whole. In a rescue by dealing, a member has every sender's copy and the result.
+    pub(crate) fn memory(&self, is_hopeful: bool, senders: usize, is_sender: bool) -> usize {
+        let copies = match self {
+            Self::Rescue(_) if !is_hopeful => senders + 2,
+            _ if is_sender => 2,
+            _ => 4,
+        };
+        copies * self.elements() * size_of::<u64>()
+    }
 }
 
 /// Moves one part.
@@ -235,14 +245,8 @@ impl Program for Carry {
         self.is_hopeful && matches!(self.method, Method::Rescue(_))
     }
 
-    /// Kings hold a few times the part, and a sender has it packed and whole. In a rescue by dealing, a member has every sender's copy and the result.
     fn memory(&self) -> usize {
-        let copies = match self.method {
-            Method::Rescue(_) if !self.is_hopeful => self.senders + 2,
-            _ if self.held.is_some() => 2,
-            _ => 4,
-        };
-        let bytes = copies * self.method.elements() * size_of::<u64>();
+        let bytes = self.method.memory(self.is_hopeful, self.senders, self.held.is_some());
         // Liars can have hundreds of parts under way, so only the very smallest go uncounted.
         if bytes < SMALL / 64 { bytes } else { bytes.max(SMALL) }
     }

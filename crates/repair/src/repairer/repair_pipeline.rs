@@ -13,7 +13,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::Repairer;
-use super::payload::{PART, fewest_senders, load};
+use super::payload::{Method, PART, fewest_senders, load};
 use super::receive_slot::ReceiveSlot;
 use super::route::{Route, short_of_holders};
 use super::window::Window;
@@ -86,7 +86,7 @@ pub struct RepairPipeline<'a> {
 impl<'a> RepairPipeline<'a> {
     pub(crate) fn new(repairer: &'a Repairer, route: &'a Route, sponsor: Option<u8>, patience: Duration) -> Self {
         let canvass = repairer.canvass_for(&route.batches());
-        Self { repairer, canvass, route, sponsor, patience, window: Window::default(), began: Instant::now() }
+        Self { repairer, canvass, route, sponsor, patience, window: Window::new(), began: Instant::now() }
     }
 
     /// Starts repair session after repair session, until they go wrong or another repair pipeline overtakes it. It is a success if the log takes any.
@@ -132,7 +132,7 @@ impl<'a> RepairPipeline<'a> {
                     logging.push(self.log(alike));
                     is_first
                 }
-                _ = self.window.enter(), if gathers && !waiting.is_empty() && !free.is_empty() => {
+                _ = self.window.enter(0, || self.rate()), if gathers && !waiting.is_empty() && !free.is_empty() => {
                     let next = waiting.split_off_first().zip(free.pop());
                     carrying.extend(next.map(|(repair_session, lane)| async move { (lane, self.deliver(repair_session, lane).await) }));
                     true
@@ -144,6 +144,14 @@ impl<'a> RepairPipeline<'a> {
             }
         }
         logged.unwrap_or(Err(setback))
+    }
+
+    /// The bytes a second that 2t+1 of the receivers say they can send.
+    fn rate(&self) -> u64 {
+        let (committee, list) = (&self.repairer.seat.committee, self.repairer.tasks.suspect_list());
+        let mut rates = Vec::from_iter(committee.members.iter().map(|member| list.rate(&member.id)));
+        rates.sort_unstable();
+        rates[committee.n() - committee.quorum()]
     }
 
     /// Whether a fellow leads too, as one may that took the floor while this member was out of reach, and this one is to give way.
@@ -282,9 +290,7 @@ impl<'a> RepairPipeline<'a> {
     ) -> Result<(), Setback> {
         let (repairer, repair_session) = (self.repairer, &repair_session);
         let payload = repairer.payload(repair_session).ok_or(Rejection::Malformed)?.1;
-        // An attempt at a whole part takes most of the patience to stall. The load's other parts would be lost with it.
-        let patience = |part| self.patience.mul_f64(1.0 + 2.0 * payload.method(part).elements() as f64 / PART as f64);
-        let carry = |part| self.carry_part(repair_session, part, senders, left, patience(part as usize));
+        let carry = |part| self.carry_part(repair_session, part, payload.method(part as usize), senders, left);
         let mut carried = stream::iter(0..payload.parts() as u32).map(carry).buffered(RepairSession::PARTS);
         while let Some(name) = carried.try_next().await? {
             names.push(name);
@@ -300,11 +306,15 @@ impl<'a> RepairPipeline<'a> {
         &self,
         repair_session: &RepairSession,
         part: u32,
+        method: Method,
         senders: Seats,
         left: &Left,
-        patience: Duration,
     ) -> Result<Digest, Setback> {
-        let (repairer, slot) = (self.repairer, self.window.enter().await);
+        let repairer = self.repairer;
+        // An attempt at a whole part takes most of the patience to stall. The load's other parts would be lost with it.
+        let patience = self.patience.mul_f64(1.0 + 2.0 * method.elements() as f64 / PART as f64);
+        let memory = |is_sender| method.memory(repair_session.is_hopeful, repairer.seat.committee.n(), is_sender);
+        let slot = self.window.enter(memory(true) + memory(false), || self.rate()).await;
         let (awaited, entered) = (left.get(), Instant::now());
         let (senders, receivers) = self.convene(repair_session, part, senders, awaited).await?;
         left.keep(receivers);
@@ -314,7 +324,7 @@ impl<'a> RepairPipeline<'a> {
             self.canvass.timing.timeout(patience, self.coordinate(repair_session, part, senders, receivers)).await;
         let (name, roll, mut aftermath) = coordinated.ok_or(Setback::Slow)??;
         let (took, adopt) = (began.elapsed(), Adopt { repair_session: repair_session.clone(), part, name });
-        slot.leave(took);
+        drop(slot);
         // Nobody waits for a member outside the crew, so a dealer can hold it up without holding up the attempt.
         let settled = async { _ = aftermath.wait_for(Option::is_some).await };
         // One that did not answer the roll call is owed nothing, and has nothing coming.
