@@ -1,6 +1,7 @@
 //! What members derive from the log, and the little that a coordinator chooses.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_sharing::{Digest, packing};
@@ -134,9 +135,9 @@ pub trait Program: Send + Sync + 'static {
         false
     }
 
-    /// Whether that goes for a member that has dropped out of the last attempt, though it seems gone.
-    fn awaits_dropouts(&self) -> bool {
-        false
+    /// For how long the roll call waits for a member in any case, even if it seems gone.
+    fn wait_for(&self, _place: Place) -> Duration {
+        Duration::ZERO
     }
 
     /// The one member that may coordinate, if they do not take turns. The task's `work` must commit to it.

@@ -275,7 +275,7 @@ impl<P: Program> Worker<P> {
         let State::Calling(RollCall { present, .. }) = &self.coordinating.state else { return None };
         let unheard: Vec<_> = (0..self.task.places()).filter(|place| !present.contains_key(place)).collect();
         let wait = self.grace(&unheard, self.awaits_crew(present), timeout).max(self.wait_for_crew(present, &unheard));
-        let wait = if self.awaits_dropout(&unheard) { wait.max(timeout * 2) } else { wait };
+        let wait = unheard.iter().map(|&place| self.program.wait_for(place)).fold(wait, Duration::max);
         let State::Calling(call) = &mut self.coordinating.state else { return None };
         let quorate = quorate.then(|| *call.quorate.get_or_insert(now));
         let recall = now >= call.again;
@@ -299,13 +299,6 @@ impl<P: Program> Worker<P> {
         }
         let State::Calling(call) = &self.coordinating.state else { return None };
         Some(call.yielding.as_ref().filter(|wait| now < wait.end).map_or(next, |wait| wait.end.min(next)))
-    }
-
-    /// Whether a member of this coordinator's last attempt is among the `unheard`, and worth waiting for.
-    fn awaits_dropout(&self, unheard: &[Place]) -> bool {
-        let last = self.following.get(&self.me).and_then(|own| own.run.as_ref()).map(|run| &run.attempt.setting.plan);
-        let has_one = |plan: &Plan| plan.members(&self.task).iter().any(|member| unheard.contains(member));
-        self.program.awaits_dropouts() && last.is_some_and(has_one)
     }
 
     pub(super) fn count_present(&mut self, from: Place, serial: u32, ticket: Ticket, holdings: Vec<Input>) {

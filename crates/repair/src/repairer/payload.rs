@@ -1,7 +1,8 @@
 //! What a repair session carries, cut into parts that each fit one attempt.
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use ledgerline_committee::budget::SMALL;
 use ledgerline_committee::{
@@ -13,6 +14,8 @@ use ledgerline_messages::repair_sessions::RepairSession;
 use ledgerline_seat::{Shape, Stretch};
 use ledgerline_sharing::{Digest, Fp, Shares};
 use ledgerline_tasks::spill::{SpillStore, Stowed};
+
+use crate::canvass::Awaited;
 
 /// About the most elements in one attempt. A dealer has 2t+1 times as many in memory.
 pub const PART: usize = 1 << 18;
@@ -207,8 +210,8 @@ pub(super) struct Carry {
     pub(crate) is_hopeful: bool,
     /// Whether it is of an [urgent](super::Repairer::is_urgent) top-up.
     pub(crate) is_urgent: bool,
-    /// Whether its batches have holders enough, so that it is better to wait for one that pauses than to carry them twice.
-    pub(crate) has_time: bool,
+    /// Its leader sets this before it coordinates.
+    pub(crate) awaited: Arc<OnceLock<Awaited>>,
     /// The seats of the senders' committee.
     pub(crate) senders: usize,
     /// A sender's shares, with the hash of their sharings' names.
@@ -256,8 +259,8 @@ impl Program for Carry {
         Some(self.rotation)
     }
 
-    fn awaits_dropouts(&self) -> bool {
-        self.has_time
+    fn wait_for(&self, place: Place) -> Duration {
+        self.awaited.get().map_or(Duration::ZERO, |awaited| awaited.wait_for(place))
     }
 
     fn sole_coordinator(&self) -> Option<Place> {

@@ -1,6 +1,6 @@
 //! What a receiver keeps for one lane of one leader: a worker for each part that is under way, and the parts that have come.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use ledgerline_committee::Grant;
 use ledgerline_messages::repair_sessions::RepairSession;
@@ -14,6 +14,7 @@ use tokio::time::Instant;
 
 use super::jigsaw::Jigsaw;
 use super::parts::Parts;
+use crate::canvass::Awaited;
 
 pub type Fetched = OnceCell<Metadata>;
 
@@ -29,6 +30,8 @@ pub struct Receiving {
     pub(crate) repair_session: RepairSession,
     pub(crate) part: usize,
     pub(crate) running: Running<Stowed<Shares>>,
+    /// Whom its roll calls wait for, if this member leads.
+    pub(crate) awaited: Arc<OnceLock<Awaited>>,
     /// The last one.
     pub(crate) result: Option<(Digest, Stowed<Shares>)>,
 }

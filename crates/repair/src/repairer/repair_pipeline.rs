@@ -17,15 +17,13 @@ use super::payload::{Method, PART, fewest_senders, load};
 use super::receive_slot::ReceiveSlot;
 use super::route::{Route, short_of_holders};
 use super::window::Window;
-use crate::canvass::{Audience, Canvass};
+use crate::canvass::{Audience, Canvass, LONGEST_PAUSE};
 use crate::{READYING, TURN, custody_of, lock};
 
 /// How long a load waits for others to share its entry in the log. It is about the most work that a leader's death can waste.
 const BATCHING: Duration = Duration::from_secs(10);
 /// So many loads wait no longer. A member has room for those of two entries: one that is on its way to the log, and the next.
 const ENOUGH: usize = Resharing::MAX_LOADS / 2 - RepairSession::LANES;
-/// A repair pipeline goes on while no more than one load in so many misses a member. The next one does not wait for that member.
-const ONE_SHORT_IN: usize = 8;
 
 /// Why a repair pipeline came to nothing.
 #[derive(Debug, thiserror::Error)]
@@ -91,11 +89,10 @@ impl<'a> RepairPipeline<'a> {
 
     /// Starts repair session after repair session, until they go wrong or another repair pipeline overtakes it. It is a success if the log takes any.
     pub(crate) async fn run(&self) -> Result<(), Setback> {
-        let expected = self.route.receivers.without(self.canvass.idlers());
         let mut waiting = &self.route.repair_sessions[..];
         let mut free = Vec::from_iter((0..RepairSession::LANES as u8).rev());
         let (mut carrying, mut logging) = (FuturesUnordered::new(), FuturesUnordered::new());
-        let (mut delivered, mut incomplete) = (Vec::<Delivered>::new(), 0);
+        let mut delivered = Vec::<Delivered>::new();
         let mut due = Instant::now();
         let (mut logged, mut setback) = (None, Setback::Receivers);
         loop {
@@ -114,14 +111,10 @@ impl<'a> RepairPipeline<'a> {
                     }
                     let has_arrived = Result::is_ok(&outcome);
                     match outcome {
-                        Ok((load, receivers)) => {
-                            incomplete += usize::from(!expected.without(receivers).is_empty());
-                            delivered.push((load, receivers));
-                        }
+                        Ok(load) => delivered.push(load),
                         Err(why) => setback = why,
                     }
-                    let are_few = incomplete <= (self.route.repair_sessions.len() - waiting.len()).div_ceil(ONE_SHORT_IN);
-                    has_arrived && are_few && !waiting.is_empty()
+                    has_arrived && !waiting.is_empty()
                 }
                 () = sleep_until(if gathers { due } else { Instant::now() }), if !delivered.is_empty() && logging.is_empty() => {
                     // A member that missed one load of an entry could sign for none, and fellows do without more holders of short batches.
@@ -144,6 +137,14 @@ impl<'a> RepairPipeline<'a> {
             }
         }
         logged.unwrap_or(Err(setback))
+    }
+
+    /// Some receivers of some batches. Without one of them all is carried again, so a pause is waited out if that is much, while the other
+    /// parts keep the lines busy. A rescue has less time to spare.
+    fn receivers(&self, seats: Seats, batches: &Ranges, rescue: bool) -> Audience<'_> {
+        let at_stake = self.repairer.seat.stored_len(batches).min(PART) as f64 / PART as f64;
+        let forbearance = LONGEST_PAUSE.mul_f64(at_stake) / (1 + u32::from(rescue));
+        Audience { forbearance, ..self.canvass.fellows(seats) }
     }
 
     /// The bytes a second that 2t+1 of the receivers say they can send.
@@ -320,15 +321,18 @@ impl<'a> RepairPipeline<'a> {
         left.keep(receivers);
         tracing::debug!(repair_session.to, repair_session.lane, part, ?receivers, "coordinating a part");
         let (began, found_out) = (Instant::now(), lock(&repairer.leading).withholders());
-        let coordinated =
-            self.canvass.timing.timeout(patience, self.coordinate(repair_session, part, senders, receivers)).await;
+        let coordinated = self
+            .canvass
+            .timing
+            .timeout(patience, self.coordinate(repair_session, part, senders, receivers, left))
+            .await;
         let (name, roll, mut aftermath) = coordinated.ok_or(Setback::Slow)??;
         let (took, adopt) = (began.elapsed(), Adopt { repair_session: repair_session.clone(), part, name });
         drop(slot);
         // Nobody waits for a member outside the crew, so a dealer can hold it up without holding up the attempt.
         let settled = async { _ = aftermath.wait_for(Option::is_some).await };
         // One that did not answer the roll call is owed nothing, and has nothing coming.
-        let mut audience = self.canvass.fellows(receivers);
+        let mut audience = self.receivers(receivers, &repair_session.batches, repair_session.rescue);
         audience.spare = receivers.without(roll.without(audience.spare));
         let adopters = self.canvass.poll_until(audience, adopt, 3 * self.patience, settled).await;
         let debts = aftermath.borrow().clone().unwrap_or_default();
@@ -382,11 +386,15 @@ impl<'a> RepairPipeline<'a> {
         if !repair_session.rescue && senders.iter().filter(|seat| !stalls(seat)).count() < needed {
             return Err(Setback::Senders);
         }
-        let spare = senders.iter().filter(is_spare).collect();
-        let senders = Audience { committee: &source.committee, seats: senders, spare, needed };
+        // A rescue's may be under 2t+1, and would then wait for the silent at every part.
+        let answers = |&seat: &usize| repairer.tasks.detector.silence(&source.committee.members[seat].id).is_zero();
+        let seats = Some(Seats::from_iter(senders.iter().filter(answers))).filter(|it| it.count() >= needed);
+        let (seats, spare) = (seats.unwrap_or(senders), senders.iter().filter(is_spare).collect());
+        let senders = Audience { committee: &source.committee, seats, spare, needed, forbearance: Duration::ZERO };
         let join = |sending| Join { repair_session: repair_session.clone(), part, sending };
         // One that missed a probe may only be on a slow line. Unless it is called, it leads for the same batches.
-        let mut fellows = self.canvass.fellows((0..repairer.seat.committee.n()).collect());
+        let everybody = (0..repairer.seat.committee.n()).collect();
+        let mut fellows = self.receivers(everybody, &repair_session.batches, repair_session.rescue);
         let gone = repairer.tasks.detector.silent(fellows.committee).without(self.route.receivers);
         fellows.spare = fellows.seats.without(receivers.without(gone).without(fellows.spare));
         let (senders, receivers) = tokio::join!(
@@ -428,11 +436,14 @@ impl<'a> RepairPipeline<'a> {
         part: u32,
         senders: Seats,
         receivers: Seats,
+        left: &Left,
     ) -> Result<(Digest, Seats, watch::Receiver<Aftermath>), Setback> {
         let receive_slot =
             self.repairer.serving.receive_slot(self.repairer.seat.place, repair_session).ok_or(Setback::Senders)?;
         let mut worker = receive_slot.worker(part as usize).lock().await;
         let receiving = worker.as_mut().ok_or(Setback::Senders)?;
+        let audience = self.receivers(left.get(), &repair_session.batches, repair_session.rescue);
+        _ = receiving.awaited.set(self.canvass.awaited(audience));
         receiving.running.coordinate();
         let mut missed = receiving.running.missed();
         let deserted = missed.wait_for(|missed| {
@@ -474,7 +485,8 @@ impl<'a> RepairPipeline<'a> {
             }
             statement.passed_over =
                 self.left_out(&batches, signers).iter().chain(statement.passed_over.iter()).collect();
-            let attested = self.canvass.attest(signers, statement, |resharing| Countersign { resharing }).await;
+            let audience = self.receivers(signers, &batches, self.route.repair_sessions[0].rescue);
+            let attested = self.canvass.attest_among(audience, statement, |resharing| Countersign { resharing }).await;
             let (committee, detector) = (&repairer.seat.committee, &repairer.tasks.detector);
             let (asked, passed_over) =
                 (std::mem::replace(&mut signers, signers_of(&attested)), attested.statement.passed_over);

@@ -167,10 +167,8 @@ impl Repairer {
             leader: seat,
             rotation: (repair_session.nonce as usize).wrapping_add(part),
             is_hopeful: repair_session.is_hopeful,
-            // Heirs may be seated while a rescue is on its way, and their waits for a small one then go by the top-ups' lag.
-            is_urgent: self.is_urgent(repair_session.to, &repair_session.batches)
-                || (repair_session.rescue && self.is_small(&repair_session.batches)),
-            has_time: seat == self.seat.place && self.short_of(&repair_session.batches, &current).is_empty(),
+            is_urgent: self.is_urgent(repair_session.to, &repair_session.batches),
+            awaited: Arc::default(),
             senders: senders.n(),
             held: None,
             spill_store: self.spill_store.clone(),
@@ -319,6 +317,7 @@ impl Repairer {
         arrival.as_mut().filter(|it| it.awaits(&repair_session, part))?.joined = Instant::now();
         worker.take().into_iter().for_each(|earlier| earlier.running.end());
         let (leader, spill_store, format) = (carry.leader, self.spill_store.clone(), self.seat.format.clone());
+        let awaited = carry.awaited.clone();
         let running = if let Some((batches, tables)) = tables {
             let unsealed = arrival.as_ref()?.jigsaw.as_ref()?.unsealed.clone()?;
             self.tasks.stand_by(
@@ -335,7 +334,7 @@ impl Repairer {
         } else {
             self.tasks.stand_by(task, self.seat.place, carry)
         };
-        *worker = Some(Receiving { repair_session, part, running, result: None });
+        *worker = Some(Receiving { repair_session, part, running, awaited, result: None });
         Some(())
     }
 
