@@ -58,6 +58,8 @@ pub(crate) struct Attempt<O> {
     follower: Option<Follower>,
     accused: BTreeSet<Place>,
     is_disputed: bool,
+    /// The speakers that this member has complained of, and has had nothing from since but through witnesses.
+    cut_off: BTreeSet<Place>,
 }
 
 impl<O: Send> Attempt<O> {
@@ -82,6 +84,7 @@ impl<O: Send> Attempt<O> {
             follower: None,
             accused: BTreeSet::new(),
             is_disputed: false,
+            cut_off: BTreeSet::new(),
         };
         attempt.resume();
         attempt
@@ -120,6 +123,7 @@ impl<O: Send> Attempt<O> {
 
     /// Takes a word about a step that [has begun](Self::has_reached).
     pub fn receive(&mut self, from: Place, step: usize, word: Word) {
+        self.cut_off.remove(&from);
         match word {
             Word::Dispute => return self.hear_dispute(from),
             _ if self.is_idle() => return self.follow(from, step, word),
@@ -134,6 +138,7 @@ impl<O: Send> Attempt<O> {
         while self.is_running() && self.finish_step() {
             self.resume();
         }
+        self.complain_early();
     }
 
     pub fn halt(&mut self, why: Halt) {

@@ -11,6 +11,7 @@ use bytes::Bytes;
 use ledgerline_sharing::{Digest, Seed, dealing};
 
 use super::Attempt;
+use super::step::Step;
 use crate::exchange::Round;
 use crate::handover::{Mailbox, Protest, Waybill};
 use crate::message::Word;
@@ -58,21 +59,34 @@ impl<O: Send> Attempt<O> {
 
     /// A timeout has passed without progress: complain of what is missing, and press the debtors.
     pub fn grumble(&mut self) {
-        if let Some(index) = self.steps.len().checked_sub(1).filter(|_| self.is_running()) {
-            let step = &mut self.steps[index];
-            step.witnessed.complaints += 1;
-            // The coordinator alone nearly always does, and each further witness costs the dealer a copy.
-            let (missing, asked) = (step.missing(), if step.witnessed.complaints == 1 { 1 } else { usize::MAX });
-            let wants_parcels = step.round.purpose.deals() && self.setting.task.computes(self.setting.me);
-            let mailbox = |&dealer| Mailbox::new(&self.label(index, dealer, self.setting.me), &self.setting.keys.epoch);
-            let mailboxes = Vec::from_iter(missing.iter().filter(|_| wants_parcels).map(mailbox));
-            for witness in self.witnesses().into_iter().take(asked) {
-                self.send(witness, index, Word::Missing(missing.clone(), mailboxes.clone()));
-            }
-        }
+        self.complain();
         for (step, member, dealer) in self.debts() {
             self.press(step, member, dealer);
         }
+    }
+
+    /// A broken link would else cost a timeout at every step.
+    pub(super) fn complain_early(&mut self) {
+        let is_in_vain =
+            |step: &Step| step.witnessed.complaints == 0 && step.missing().iter().all(|it| self.cut_off.contains(it));
+        if !self.cut_off.is_empty() && self.steps.last().is_some_and(is_in_vain) {
+            self.complain();
+        }
+    }
+
+    fn complain(&mut self) {
+        let Some(index) = self.steps.len().checked_sub(1).filter(|_| self.is_running()) else { return };
+        let step = &mut self.steps[index];
+        step.witnessed.complaints += 1;
+        // The coordinator alone nearly always does, and each further witness costs the dealer a copy.
+        let (missing, asked) = (step.missing(), if step.witnessed.complaints == 1 { 1 } else { usize::MAX });
+        let wants_parcels = step.round.purpose.deals() && self.setting.task.computes(self.setting.me);
+        let mailbox = |&dealer| Mailbox::new(&self.label(index, dealer, self.setting.me), &self.setting.keys.epoch);
+        let mailboxes = Vec::from_iter(missing.iter().filter(|_| wants_parcels).map(mailbox));
+        for witness in self.witnesses().into_iter().take(asked) {
+            self.send(witness, index, Word::Missing(missing.clone(), mailboxes.clone()));
+        }
+        self.cut_off.extend(missing.into_iter().filter(|&speaker| speaker != self.setting.me));
     }
 
     /// Says that nothing is missing from the step just finished. That gives the coordinator a reason to wait, and so it does

@@ -379,11 +379,12 @@ impl<'a> RepairPipeline<'a> {
         let needed = fewest_senders(&source.committee, repair_session.rescue);
         let senders = if repair_session.rescue { senders } else { senders.without(source.resigned) };
         // Or a transfer that cannot do without a staller would wait for it at every load, before it became a rescue.
+        // One that has begun goes on, or its first parts would be lost.
         let stalls = |&seat: &usize| {
             let (list, id) = (repairer.tasks.suspect_list(), &source.committee.members[seat].id);
             list.is_laggard(&source.committee, id) && !list.is_slow(&source.committee, id)
         };
-        if !repair_session.rescue && senders.iter().filter(|seat| !stalls(seat)).count() < needed {
+        if !repair_session.rescue && part == 0 && senders.iter().filter(|seat| !stalls(seat)).count() < needed {
             return Err(Setback::Senders);
         }
         // A rescue's may be under 2t+1, and would then wait for the silent at every part.
