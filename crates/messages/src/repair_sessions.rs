@@ -1,5 +1,7 @@
 //! What members ask of one another to get batches to those who lack them.
 
+use std::ops::Range;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_ledger::{Confirmation, Derivation, Handover, PartitionId, Position, Ranges, Resharing};
 use ledgerline_sharing::Digest;
@@ -58,20 +60,44 @@ impl Content {
 
 impl RepairSession {
     /// The most that one leader has under way. That bounds its fellows' memory.
-    pub const LANES: usize = 9;
+    pub const LANES: usize = 12;
     /// The most parts of one that are under way. With all lanes in use, that is enough to fill the links of 22 members.
     pub const PARTS: usize = 4;
 }
 
+/// Repairs on different tracks go side by side, and each has its own leader.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Track {
+    /// Saved batches that fit one part, such as those that a member has just missed.
+    Small,
+    /// Any other saved batches.
+    Large,
+    /// Derived batches.
+    Derived,
+}
+
+impl Track {
+    /// In order, so that `track as usize` is an index.
+    pub const ALL: [Self; 3] = [Self::Small, Self::Large, Self::Derived];
+
+    /// A leader's lanes for it. Derived batches have to make way in theirs.
+    pub fn lanes(self) -> Range<u8> {
+        const SMALL: u8 = 3;
+        if self == Self::Small { 0..SMALL } else { SMALL..RepairSession::LANES as u8 }
+    }
+}
+
 /// Asks a fellow whether the caller may lead repair sessions. It answers whether it consents.
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Claim {
     /// Whose batches.
     pub partition: PartitionId,
     /// The tenure of the committee that both are on.
     pub tenure: u64,
-    /// Whether the batches are derived ones.
-    pub is_derived: bool,
+    /// On which track.
+    pub track: Track,
+    /// Which batches, if they are [small](Track::Small). Only a leader of the same ones is then in the way.
+    pub batches: Ranges,
     /// The last re-sharing of such batches that the caller knows of.
     pub previous: Position,
 }

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use ledgerline_ledger::archive::Table;
 use ledgerline_ledger::{Derived, Partition, Ranges, Snapshot, Stride};
+use ledgerline_messages::repair_sessions::Track;
 use tokio::time::sleep;
 
 use super::rate_limit::RateLimit;
@@ -24,7 +25,7 @@ impl Repairer {
         let (replica, mut failed, mut failures) = (self.seat.node.replica(), Ranges::default(), 0);
         loop {
             if self.wants_derived(&replica.current()).is_none() {
-                self.floor_of(true).forgive();
+                self.floor(Track::Derived).forgive();
             }
             replica.until(|current| self.wants_derived(current)).await;
             let is_needless = |current: &Arc<Snapshot>| self.wants_derived(current).is_none().then_some(());
@@ -81,10 +82,10 @@ impl Repairer {
             Some(Ranges::from_iter(self.wants_derived(current)?.iter().filter(has_room))).filter(|it| !it.is_empty())
         };
         // Its saved batches may need the allowance, and its fellows have room for one repair pipeline of each leader's.
-        while !self.own_limit(RateLimit::can_spare) || self.helm.try_lock().is_err() {
+        while !self.own_limit(RateLimit::can_spare) || self.helm(Track::Derived).try_lock().is_err() {
             sleep(TURN).await;
         }
-        let _floor = self.await_floor(|it| wants(it)).await.ok_or(Setback::Overtaken)?;
+        let _floor = self.await_floor(Track::Derived, |it| wants(it)).await.ok_or(Setback::Overtaken)?;
         let current = self.seat.node.caught_up().await;
         self.seat.reach(&current).await;
         let wanted = wants(&current).ok_or(Setback::Overtaken)?;
@@ -101,9 +102,10 @@ impl Repairer {
             failed.add(&wanted);
             return Err(Setback::Senders);
         };
-        let _helm = self.helm.try_lock().map_err(|_| Setback::Overtaken)?;
+        let _helm = self.helm(Track::Derived).try_lock().map_err(|_| Setback::Overtaken)?;
         self.serving.await_dock(self.seat.place, &route.batches()).await;
-        let outcome = RepairPipeline::new(self, &route, None, ATTEMPTS * (1 + failures.min(7))).run().await;
+        let outcome =
+            RepairPipeline::new(self, Track::Derived, &route, None, ATTEMPTS * (1 + failures.min(7))).run().await;
         outcome.inspect_err(|_| failed.add(&route.repair_sessions[0].batches))
     }
 }

@@ -1,7 +1,7 @@
-//! One leader at a time, since two repair pipelines would mostly carry the same batches.
+//! One leader at a time on each [`Track`], since two repair pipelines would mostly carry the same batches.
 //!
 //! This is mutual exclusion by consent (Ricart and Agrawala, 1981). A member leads once it has asked the fellows who might, and none
-//! has objected. One objects while it leads, or while it asks too and has the better rank.
+//! has objected. One objects while it leads, or while it asks too and has the better rank. Small repairs of different batches go side by side.
 //!
 //! A liar can always object. So a fellow owes a member the time for which that has waited, and what the member gains meanwhile
 //! pays it off. The t who are furthest overdrawn are not heeded. All others are, or a crowd that slowed every leader would have all lead at once.
@@ -14,7 +14,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use ledgerline_committee::{Place, PublicKey};
 use ledgerline_ledger::{Position, Ranges, Seats, Snapshot};
-use ledgerline_messages::repair_sessions::Claim;
+use ledgerline_messages::repair_sessions::{Claim, Track};
 use ledgerline_seat::Seat;
 use ledgerline_sharing::Digest;
 use tokio::time::{Instant, sleep};
@@ -26,7 +26,7 @@ use crate::{ABANDONED, READYING, TURN, custody_of, lock};
 /// How long a part may take to arrive, from the call to join it.
 pub const COURTESY: Duration = super::ATTEMPTS.saturating_add(READYING);
 
-/// What one member knows of who leads, for saved batches or for derived ones.
+/// What one member knows of who leads on one track.
 pub struct Floor {
     /// By seat.
     accounts: Vec<Account>,
@@ -38,6 +38,8 @@ pub struct Floor {
     asking: Arc<()>,
     /// How many repair pipelines it leads, or is about to.
     repair_pipelines: usize,
+    /// Their batches.
+    pub(crate) batches: Ranges,
     /// The last re-sharing when one of those ended.
     ended: Position,
     /// How many parts have arrived, whoever led.
@@ -53,15 +55,14 @@ struct Account {
     debt: Duration,
     /// The elements that its repair sessions have brought. They lengthen its credit, and pay nothing until the log has them.
     brought: usize,
-    /// When they last brought a part, other than of an urgent top-up.
+    /// When they last brought a part, other than of a small repair.
     led: Option<Instant>,
 }
 
 /// The floor, which is free again once this is dropped.
 pub struct Lead<'a> {
     repairer: &'a Repairer,
-    /// Which floor. A pack goes over to that of the saved batches when its sources are retired.
-    is_derived: bool,
+    pub(crate) track: Track,
 }
 
 /// The wait that so many elements are worth.
@@ -69,28 +70,30 @@ fn worth(elements: usize) -> Duration {
     COURTESY.mul_f64(elements as f64 / PART as f64)
 }
 
-/// The two floors rank the members differently, since one member cannot lead on both.
-fn occasion(seat: &Seat, is_derived: bool) -> Digest {
+/// The floor for derived batches ranks the members differently, since one member cannot lead for those and for many saved ones.
+fn occasion(seat: &Seat, track: Track) -> Digest {
+    let is_derived = track == Track::Derived;
     Digest::of(if is_derived { "turn to lead for derived batches" } else { "turn to lead" }, &seat.tenure.number)
 }
 
 impl Floor {
     fn new(seats: usize) -> Self {
-        let (debt, asking, repair_pipelines, ended, parts, arrival) = Default::default();
+        let (debt, asking, repair_pipelines, batches, ended, parts, arrival) = Default::default();
         Self {
             accounts: vec![Account::default(); seats],
             juniors: Seats::default(),
             debt,
             asking,
             repair_pipelines,
+            batches,
             ended,
             parts,
             arrival,
         }
     }
 
-    pub fn of(seat: &Seat, is_derived: bool) -> Self {
-        let (seats, rank) = (seat.committee.n(), |place| seat.committee.rank(place, &occasion(seat, is_derived)));
+    pub fn of(seat: &Seat, track: Track) -> Self {
+        let (seats, rank) = (seat.committee.n(), |place| seat.committee.rank(place, &occasion(seat, track)));
         Self { juniors: (0..seats).filter(|&fellow| rank(fellow) > rank(seat.place)).collect(), ..Self::new(seats) }
     }
 
@@ -169,31 +172,31 @@ impl Floor {
 }
 
 impl Repairer {
-    /// The floor for batches like these, saved or derived.
-    pub(super) fn floor(&self, batches: &Ranges) -> MutexGuard<'_, Floor> {
-        self.floor_of(self.seat.can_remake(batches))
-    }
-
-    pub(super) fn floor_of(&self, is_derived: bool) -> MutexGuard<'_, Floor> {
-        lock(&self.floors[usize::from(is_derived)])
+    pub(super) fn floor(&self, track: Track) -> MutexGuard<'_, Floor> {
+        lock(&self.floors[track as usize])
     }
 
     /// Waits for this member's turn, and for its fellows' consent. `None` as soon as it `wants` nothing.
-    pub(super) async fn await_floor(&self, wants: impl Fn(&Snapshot) -> Option<Ranges>) -> Option<Lead<'_>> {
+    pub(super) async fn await_floor(
+        &self,
+        track: Track,
+        wants: impl Fn(&Snapshot) -> Option<Ranges>,
+    ) -> Option<Lead<'_>> {
         let (node, mut awaited) = (&self.seat.node, Seats::default());
         let mut wanted = wants(&node.replica().current())?;
         loop {
-            let (began, stretch) = (Instant::now(), self.canvass_for(&wanted).timing.stretch());
-            let occasion = occasion(&self.seat, self.seat.can_remake(&wanted));
-            let turn = TURN * (self.turn_among(self.contenders(&wanted)?.0, &occasion) + self.deference(&wanted));
+            let (began, stretch) = (Instant::now(), self.canvass_for(track).timing.stretch());
+            let occasion = occasion(&self.seat, track);
+            let turn =
+                TURN * (self.turn_among(self.contenders(&wanted)?.0, &occasion) + self.deference(track, &wanted));
             let pause = if awaited.is_empty() { turn } else { (TURN + turn).mul_f64(stretch) };
             self.unless(|it| wants(it).is_none(), sleep(pause)).await?;
             let still_wanted = wants(&*node.caught_up().await)?;
-            let outcome = self.claim(&still_wanted).await?;
+            let outcome = self.claim(track, &still_wanted).await?;
             // It is nobody's fault if this member or the log has stood still.
             let wait = began.elapsed().div_f64(stretch).min(TURN + turn + READYING);
             let gained = self.seat.stored_len(&wanted.without(&still_wanted));
-            self.floor(&wanted).charge(awaited, wait, gained);
+            self.floor(track).charge(awaited, wait, gained);
             match outcome {
                 Ok(lead) => return Some(lead),
                 Err(rivals) => (awaited, wanted) = (rivals, still_wanted),
@@ -202,50 +205,53 @@ impl Repairer {
     }
 
     /// Takes the floor without asking, from leaders who have brought nothing for long.
-    pub(super) fn seize_floor(&self, batches: &Ranges) -> Lead<'_> {
-        let is_derived = self.seat.can_remake(batches);
-        Lead::new(self, &mut self.floor_of(is_derived), is_derived)
+    pub(super) fn seize_floor(&self, track: Track, batches: &Ranges) -> Lead<'_> {
+        Lead::new(self, &mut self.floor(track), track, batches)
     }
 
-    pub(crate) fn consents(&self, caller: &PublicKey, claim: Claim) -> bool {
-        let rank = |seat| self.seat.committee.rank(seat, &occasion(&self.seat, claim.is_derived));
-        self.seat.committee.seat_of(caller).is_some_and(|claimant| {
-            self.floor_of(claim.is_derived).consents(claimant, rank(claimant) < rank(self.seat.place), claim.previous)
-        })
+    pub(crate) fn consents(&self, caller: &PublicKey, Claim { track, batches, previous, .. }: Claim) -> bool {
+        let rank = |seat| self.seat.committee.rank(seat, &occasion(&self.seat, track));
+        let Some(claimant) = self.seat.committee.seat_of(caller).filter(|_| batches.is_tidy_below(u64::MAX)) else {
+            return false;
+        };
+        let outranks = rank(claimant) < rank(self.seat.place);
+        if track != Track::Small {
+            return self.floor(track).consents(claimant, outranks, previous);
+        }
+        // What a large repair pipeline has brought may have been missed, and it will not bring that again.
+        let current = self.seat.node.replica().current();
+        let lacked = custody_of(&self.seat, &current).and_then(|(_, own)| own.lacked(self.seat.place));
+        let is_to_come =
+            self.floor(Track::Large).batches.meets(&batches.without(&batches.without(&lacked.unwrap_or_default())));
+        let mut floor = self.floor(track);
+        let leads_others = floor.repair_pipelines > 0 && !floor.batches.meets(&batches);
+        !is_to_come && (leads_others || floor.consents(claimant, outranks, previous))
     }
 
     /// Takes the floor, or says who is in the way. A fellow that does not answer is, if it was last seen to want it.
-    async fn claim(&self, batches: &Ranges) -> Option<Result<Lead<'_>, Seats>> {
+    async fn claim(&self, track: Track, batches: &Ranges) -> Option<Result<Lead<'_>, Seats>> {
         let (seat, members) = (&self.seat, &self.seat.committee.members);
         let (contenders, previous) = self.contenders(batches)?;
         let returned = self.returned(batches).await;
         let (partition, tenure) = (seat.tenure.partition, seat.tenure.number);
-        let claim = Claim { partition, tenure, is_derived: self.seat.can_remake(batches), previous };
-        let timing = &self.canvass_for(batches).timing;
+        let small = if track == Track::Small { batches.clone() } else { Ranges::default() };
+        let claim = Claim { partition, tenure, track, batches: small, previous };
+        let timing = &self.canvass_for(track).timing;
         let stands = |claimed| timing.is_running(claimed, COURTESY);
-        let (asked, _asking) = (Instant::now(), self.floor(batches).asking.clone());
-        let claimants = self.floor(batches).claimants(stands);
+        let (asked, _asking) = (Instant::now(), self.floor(track).asking.clone());
+        let claimants = self.floor(track).claimants(stands);
         let fellows = Seats::from_iter([contenders, returned, claimants].into_iter().flat_map(Seats::iter))
-            .without(self.floor(batches).defaulters());
+            .without(self.floor(track).defaulters());
         let ask = async |fellow: Place| {
-            if let Some(consents) = seat.node.ask(&members[fellow].id, claim).await {
-                self.floor(batches).note_answer(fellow, asked, consents);
+            if let Some(consents) = seat.node.ask(&members[fellow].id, claim.clone()).await {
+                self.floor(track).note_answer(fellow, asked, consents);
             }
         };
         timing.timeout(READYING, join_all(fellows.among(self.present()).iter().map(ask))).await;
-        let heeded = self.present().without(self.need_not_await(batches));
-        let mut floor = self.floor_of(claim.is_derived);
+        let heeded = self.present();
+        let mut floor = self.floor(track);
         let rivals = floor.claimants(stands).among(heeded);
-        Some(if rivals.is_empty() { Ok(Lead::new(self, &mut floor, claim.is_derived)) } else { Err(rivals) })
-    }
-
-    /// An urgent top-up goes beside the repair pipelines of fellows who lack much more. Those take minutes, and may carry none of its batches.
-    fn need_not_await(&self, batches: &Ranges) -> Seats {
-        let (current, tenure) = (self.seat.node.replica().current(), self.seat.tenure.number);
-        let Some((_, own)) = custody_of(&self.seat, &current).filter(|_| self.is_urgent(tenure, batches)) else {
-            return Seats::default();
-        };
-        (0..own.committee.n()).filter(|&seat| own.lacked(seat).is_some_and(|it| !self.is_urgent(tenure, &it))).collect()
+        Some(if rivals.is_empty() { Ok(Lead::new(self, &mut floor, track, batches)) } else { Err(rivals) })
     }
 
     /// The members who might lead for some batches and are not absent, and the last re-sharing of any like those. They are those who lack
@@ -261,9 +267,9 @@ impl Repairer {
     }
 
     /// For how many more turns a member waits whose batches are safe, while fellows lack some that are short of holders.
-    fn deference(&self, batches: &Ranges) -> u32 {
+    fn deference(&self, track: Track, batches: &Ranges) -> u32 {
         let short = self.short_batches(&self.seat.node.replica().current());
-        let can_wait = !self.seat.can_remake(batches) && !self.is_urgent(self.seat.tenure.number, batches);
+        let can_wait = track != Track::Derived && !self.is_urgent(self.seat.tenure.number, track);
         if can_wait && !short.is_empty() && !short.meets(batches) { self.seat.committee.t() as u32 } else { 0 }
     }
 
@@ -290,9 +296,10 @@ impl Repairer {
 }
 
 impl<'a> Lead<'a> {
-    fn new(repairer: &'a Repairer, floor: &mut Floor, is_derived: bool) -> Self {
+    fn new(repairer: &'a Repairer, floor: &mut Floor, track: Track, batches: &Ranges) -> Self {
         floor.repair_pipelines += 1;
-        Self { repairer, is_derived }
+        floor.batches.add(batches);
+        Self { repairer, track }
     }
 }
 
@@ -300,9 +307,12 @@ impl Drop for Lead<'_> {
     fn drop(&mut self) {
         let current = self.repairer.seat.node.replica().current();
         let own = custody_of(&self.repairer.seat, &current).map(|it| it.1);
-        let last = own.map(|own| if self.is_derived { own.derived.reshared } else { own.reshared }).unwrap_or_default();
-        let mut floor = self.repairer.floor_of(self.is_derived);
-        (floor.repair_pipelines, floor.ended) = (floor.repair_pipelines - 1, last);
+        let last = own.map(|own| if self.track == Track::Derived { own.derived.reshared } else { own.reshared });
+        let mut floor = self.repairer.floor(self.track);
+        (floor.repair_pipelines, floor.ended) = (floor.repair_pipelines - 1, last.unwrap_or_default());
+        if floor.repair_pipelines == 0 {
+            floor.batches = Ranges::default();
+        }
     }
 }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use ledgerline_committee::Place;
 use ledgerline_ledger::{Custody, Position, Ranges, Seats, Snapshot};
-use ledgerline_messages::repair_sessions::RepairSession;
+use ledgerline_messages::repair_sessions::{RepairSession, Track};
 use ledgerline_sharing::Digest;
 use tokio::time::{Instant, sleep};
 
@@ -27,8 +27,9 @@ const PLEADING: Duration = Duration::from_secs(60);
 /// What a member has learnt from repair sessions.
 #[derive(Default)]
 pub struct Leading {
-    /// Whether its next repair sessions are to be a [salvage](super::salvage).
-    pub(crate) salvages: bool,
+    /// By track, whether its next repair sessions are to be a [salvage](super::salvage).
+    pub(crate) salvages: [bool; Track::ALL.len()],
+
     /// The dealers that have kept a parcel from a receiver, each as the senders' tenure and its place.
     withholders: BTreeSet<(u64, Place)>,
 }
@@ -59,30 +60,43 @@ enum Cause {
 }
 
 impl Repairer {
-    /// Leads repair sessions whenever the log says that this member lacks batches.
-    pub(super) async fn catch_up(&self) {
+    /// Leads repair sessions whenever the log says that this member lacks batches that go on a track.
+    pub(super) async fn catch_up(&self, track: Track) {
         let (mut failures, mut failed, mut settled, me) = (0, Ranges::default(), 0, self.seat.place);
+        let share = |current: &Snapshot| {
+            let share = self.share_of(track, &self.wants(current, u64::MAX)?, current);
+            Some(share.without(&self.carried_on_another(track))).filter(|it| !it.is_empty())
+        };
         loop {
             if self.wants(&self.seat.node.replica().current(), u64::MAX).is_none() {
-                self.floor_of(false).forgive();
+                self.floor(track).forgive();
             }
             let current = self.seat.node.replica().until(|it| self.wants(it, u64::MAX).map(|_| it.clone())).await;
+            // Only the index has the batches' sizes.
+            self.seat.reach(&current).await;
+            if share(&current).is_none() {
+                self.floor(track).forgive();
+                sleep(TURN / 4).await;
+                continue;
+            }
             let saved = |current: &Snapshot| {
                 custody_of(&self.seat, current).map_or(0, |(partition, _)| partition.extent.batches)
             };
             let wants = |current: &Snapshot| {
-                Some(self.wants(current, settled)?.without(&self.serving.pledged(me))).filter(|it| !it.is_empty())
+                let (share, settled) = (share(current)?, self.wants(current, settled)?);
+                Some(share.without(&share.without(&settled)).without(&self.serving.pledged(me)))
+                    .filter(|it| !it.is_empty())
             };
             if wants(&current).is_none() {
                 settled = saved(&*self.seat.node.caught_up().await);
                 sleep(SETTLING).await;
                 continue;
             }
-            let Some(floor) = self.await_floor(wants).await else { continue };
+            let Some(floor) = self.await_floor(track, wants).await else { continue };
             let current = self.seat.node.caught_up().await;
             let Some(wanted) = wants(&current) else { continue };
             let mut is_served = false;
-            if let Some(route) = self.route(&current, &wanted, &failed).await {
+            if let Some(route) = self.route(track, &current, &wanted, &failed).await {
                 let first = &route.repair_sessions[0].batches;
                 if first.meets(&failed) {
                     failed = Ranges::default();
@@ -119,6 +133,11 @@ impl Repairer {
         }
     }
 
+    /// What this member's repair pipelines on other tracks carry. A second load of any would push the first out of its fellows' docks.
+    fn carried_on_another(&self, track: Track) -> Ranges {
+        self.floor(if track == Track::Small { Track::Large } else { Track::Small }).batches.clone()
+    }
+
     /// Waits for some time, but not while any batch is short of holders. Fellows hold no long pause against a leader for those.
     async fn rest(&self, time: Duration) {
         self.unless(|current| !self.short_batches(current).is_empty(), sleep(time)).await;
@@ -153,7 +172,7 @@ impl Repairer {
                 self.answer(leader, &plea).await;
             }
             if self.wants(&self.seat.node.replica().current(), u64::MAX).is_none() {
-                self.floor_of(false).forgive();
+                [Track::Small, Track::Large].into_iter().for_each(|track| self.floor(track).forgive());
             }
         }
     }
@@ -169,10 +188,11 @@ impl Repairer {
             let has_tried = lock(&self.pleas).against(plea.passed_over, &unmet, &index).contains(self.seat.place);
             Some(unmet).filter(|unmet| !unmet.is_empty() && !has_tried)
         };
-        let floor = self.await_floor(wants).await?;
+        let track = self.track_for(&unmet);
+        let floor = self.await_floor(track, wants).await?;
         let current = self.seat.node.caught_up().await;
         self.seat.reach(&current).await;
-        let route = self.route(&current, &wants(&current)?, &Ranges::default()).await?;
+        let route = self.route(track, &current, &wants(&current)?, &Ranges::default()).await?;
         let needy = route.receivers.without(plea.passed_over);
         Some(self.lead(floor, &route, Cause::Plea { needy, sponsor }, 0).await)
     }
@@ -191,15 +211,15 @@ impl Repairer {
             {
                 continue;
             }
-            let current = node.caught_up().await;
+            let (current, track) = (node.caught_up().await, self.track_for(&lacked));
             if self.scarcity(&current).is_some()
-                && self.floor_of(false).arrival <= Some(since)
-                && let Some(route) = self.route(&current, &lacked, &Ranges::default()).await
+                && self.arrival() <= Some(since)
+                && let Some(route) = self.route(track, &current, &lacked, &Ranges::default()).await
             {
                 let needy = Vec::from_iter(route.receivers.without(holders).iter().map(|seat| seat as u8));
                 let by_turns = needy.get(current.state.position().0 as usize % needy.len().max(1)).copied();
                 let sponsor = by_turns.filter(|_| !self.has_room(None, &lacked));
-                _ = self.lead(self.seize_floor(&lacked), &route, Cause::Relief { sponsor }, 0).await;
+                _ = self.lead(self.seize_floor(track, &lacked), &route, Cause::Relief { sponsor }, 0).await;
                 self.rest(FORGIVENESS).await;
             }
         }
@@ -252,7 +272,7 @@ impl Repairer {
     }
 
     /// Leads a repair pipeline for as long as any of those whom it is for lacks any of its batches.
-    async fn lead(&self, _floor: Lead<'_>, route: &Route, cause: Cause, failures: u32) -> Result<(), Setback> {
+    async fn lead(&self, floor: Lead<'_>, route: &Route, cause: Cause, failures: u32) -> Result<(), Setback> {
         let RepairSession { partition, from, to, rescue, .. } = route.repair_sessions[0];
         let (needy, sponsor) = match cause {
             Cause::Own => (Seats::default().with(self.seat.place), Some(self.seat.place as u8)),
@@ -260,16 +280,19 @@ impl Repairer {
             Cause::Relief { sponsor } => (route.receivers, sponsor),
         };
         let (loads, is_salvage) = (route.repair_sessions.len(), !route.repair_sessions[0].sharings.is_empty());
-        let batches = route.batches();
+        let (track, batches) = (floor.track, route.batches());
+        self.floor(track).batches.add(&batches);
         let is_needless = |current: &Snapshot| {
             self.receiving(current).is_none_or(|own| needy.without(own.holders_of_all(&batches)).is_empty())
         };
-        self.helm_is_wanted.notify_waiters();
-        let _helm = self.unless(is_needless, self.helm.lock()).await.ok_or(Setback::Overtaken)?;
+        if track != Track::Small {
+            self.helm_is_wanted.notify_waiters();
+        }
+        let _helm = self.unless(is_needless, self.helm(track).lock()).await.ok_or(Setback::Overtaken)?;
         let run = async {
             self.serving.await_dock(self.seat.place, &batches).await;
-            tracing::info!(%partition, from, to, ?cause, loads, rescue, is_salvage, failures, "leading a repair");
-            RepairPipeline::new(self, route, sponsor, ATTEMPTS * (1 + failures.min(7))).run().await.inspect_err(
+            tracing::info!(%partition, from, to, ?track, ?cause, loads, rescue, is_salvage, failures, "leading a repair");
+            RepairPipeline::new(self, track, route, sponsor, ATTEMPTS * (1 + failures.min(7))).run().await.inspect_err(
                 |setback| {
                     tracing::warn!(%partition, from, to, rescue, %setback, "a repair session came to nothing");
                 },
@@ -277,7 +300,7 @@ impl Repairer {
         };
         let outcome = self.unless(is_needless, run).await.unwrap_or(Err(Setback::Overtaken));
         // Senders may only have been slow, so a rescue and a salvage take turns while they fail for want of them.
-        lock(&self.leading).salvages = match outcome {
+        lock(&self.leading).salvages[track as usize] = match outcome {
             Err(Setback::Senders | Setback::SlowRescue) => !is_salvage,
             Err(Setback::Receivers) => is_salvage,
             _ => false,

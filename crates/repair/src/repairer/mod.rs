@@ -20,6 +20,7 @@ mod route;
 mod salvage;
 mod serve;
 mod succession;
+mod tracks;
 mod unpacking;
 mod window;
 
@@ -27,7 +28,7 @@ use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 use ledgerline_committee::Class;
-use ledgerline_ledger::{Load, Ranges};
+use ledgerline_messages::repair_sessions::Track;
 use ledgerline_seat::Seat;
 use ledgerline_tasks::Tasks;
 use ledgerline_tasks::spill::SpillStore;
@@ -37,11 +38,9 @@ use tokio::time::Instant;
 use self::floor::Floor;
 use self::lead::Leading;
 use self::passing_over::Pleas;
-use self::payload::PART;
 use self::serve::Serving;
 use self::succession::ReadBack;
 use crate::canvass::Canvass;
-use crate::custody_of;
 
 /// How long a small part may take at first. Each failure adds as much again.
 const ATTEMPTS: Duration = Duration::from_secs(30);
@@ -58,12 +57,12 @@ pub(crate) struct Repairer {
     /// When the seat was opened.
     since: Instant,
     leading: Mutex<Leading>,
-    /// Held while it leads a repair pipeline, since its fellows have room for one.
-    helm: tokio::sync::Mutex<()>,
+    /// One is held while it leads a repair pipeline: in the lanes for small ones, or in the others.
+    helms: [tokio::sync::Mutex<()>; 2],
     /// Ends one for derived batches, when the member has another to lead.
     helm_is_wanted: tokio::sync::Notify,
-    /// For saved batches, and for derived ones.
-    floors: [Mutex<Floor>; 2],
+    /// By track.
+    floors: [Mutex<Floor>; Track::ALL.len()],
     pleas: Mutex<Pleas>,
     /// Wakes the member when a fellow wants a repair session led.
     pleaded: tokio::sync::Notify,
@@ -76,9 +75,8 @@ pub(crate) struct Repairer {
 
 impl Repairer {
     pub fn new(seat: Arc<Seat>, tasks: Arc<Tasks>, canvass: Arc<Canvass>, spill_store: Arc<SpillStore>) -> Arc<Self> {
-        let (leading, helm, helm_is_wanted, pleaded, read_back, unread, awaited_top_ups) = Default::default();
-        let (serving, floors) =
-            (Serving::new(&seat.committee), [false, true].map(|is_derived| Floor::of(&seat, is_derived).into()));
+        let (leading, helms, helm_is_wanted, pleaded, read_back, unread, awaited_top_ups) = Default::default();
+        let (serving, floors) = (Serving::new(&seat.committee), Track::ALL.map(|track| Floor::of(&seat, track).into()));
         let since = Instant::now();
         Arc::new(Self {
             seat,
@@ -89,7 +87,7 @@ impl Repairer {
             spill_store,
             since,
             leading,
-            helm,
+            helms,
             helm_is_wanted,
             floors,
             pleas: Mutex::default(),
@@ -104,7 +102,8 @@ impl Repairer {
     pub async fn run(&self) {
         let lead = async {
             if self.seat.keys.is_some() {
-                _ = tokio::join!(self.catch_up(), self.stand_in(), self.relieve(), self.fetch_derived());
+                let [small, large] = [Track::Small, Track::Large].map(|track| self.catch_up(track));
+                _ = tokio::join!(small, large, self.stand_in(), self.relieve(), self.fetch_derived());
             }
         };
         _ = tokio::join!(
@@ -118,24 +117,22 @@ impl Repairer {
         );
     }
 
-    /// Whether some batches are a small top-up of the sitting committee. Members miss new batches all the time, and jobs need holders of
-    /// all. So that has a class of its own, with neither the queues of any bulk nor the waits that those stretch.
-    fn is_urgent(&self, to: u64, batches: &Ranges) -> bool {
-        let current = self.seat.node.replica().current();
-        custody_of(&self.seat, &current).is_some_and(|(partition, _)| partition.tenure == to) && self.is_small(batches)
+    /// How this member calls its fellows about batches that their committee lacks.
+    fn canvass_for(&self, track: Track) -> &Canvass {
+        if self.is_urgent(self.seat.tenure.number, track) { &self.urgent_canvass } else { &self.canvass }
     }
 
-    fn is_small(&self, batches: &Ranges) -> bool {
-        !self.seat.can_remake(batches) && batches.count() <= Load::MAX_BATCHES && self.seat.stored_len(batches) <= PART
-    }
-
-    /// How this member calls its fellows about some batches that their committee lacks.
-    fn canvass_for(&self, batches: &Ranges) -> &Canvass {
-        if self.is_urgent(self.seat.tenure.number, batches) { &self.urgent_canvass } else { &self.canvass }
+    fn helm(&self, track: Track) -> &tokio::sync::Mutex<()> {
+        &self.helms[usize::from(track != Track::Small)]
     }
 
     /// How many parts of saved batches have reached the seat.
     pub fn parts(&self) -> u64 {
-        self.floor_of(false).parts
+        [Track::Small, Track::Large].map(|track| self.floor(track).parts).into_iter().sum()
+    }
+
+    /// When the last did.
+    fn arrival(&self) -> Option<Instant> {
+        [Track::Small, Track::Large].map(|track| self.floor(track).arrival).into_iter().max()?
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::stream::{self, FuturesUnordered};
 use futures::{StreamExt, TryStreamExt};
 use ledgerline_ledger::{Attested, Entry, Load, Ranges, Rejection, Resharing, Seats};
-use ledgerline_messages::repair_sessions::{Adopt, Content, Countersign, Join, RepairSession};
+use ledgerline_messages::repair_sessions::{Adopt, Content, Countersign, Join, RepairSession, Track};
 use ledgerline_sharing::Digest;
 use ledgerline_tasks::{Aftermath, Report};
 use tokio::sync::watch;
@@ -73,6 +73,7 @@ impl Left {
 pub struct RepairPipeline<'a> {
     repairer: &'a Repairer,
     canvass: &'a Canvass,
+    track: Track,
     route: &'a Route,
     sponsor: Option<u8>,
     /// How long a small part may take.
@@ -82,15 +83,21 @@ pub struct RepairPipeline<'a> {
 }
 
 impl<'a> RepairPipeline<'a> {
-    pub(crate) fn new(repairer: &'a Repairer, route: &'a Route, sponsor: Option<u8>, patience: Duration) -> Self {
-        let canvass = repairer.canvass_for(&route.batches());
-        Self { repairer, canvass, route, sponsor, patience, window: Window::new(), began: Instant::now() }
+    pub(crate) fn new(
+        repairer: &'a Repairer,
+        track: Track,
+        route: &'a Route,
+        sponsor: Option<u8>,
+        patience: Duration,
+    ) -> Self {
+        let canvass = repairer.canvass_for(track);
+        Self { repairer, canvass, track, route, sponsor, patience, window: Window::new(), began: Instant::now() }
     }
 
     /// Starts repair session after repair session, until they go wrong or another repair pipeline overtakes it. It is a success if the log takes any.
     pub(crate) async fn run(&self) -> Result<(), Setback> {
         let mut waiting = &self.route.repair_sessions[..];
-        let mut free = Vec::from_iter((0..RepairSession::LANES as u8).rev());
+        let mut free = Vec::from_iter(self.track.lanes().rev());
         let (mut carrying, mut logging) = (FuturesUnordered::new(), FuturesUnordered::new());
         let mut delivered = Vec::<Delivered>::new();
         let mut due = Instant::now();
@@ -157,9 +164,8 @@ impl<'a> RepairPipeline<'a> {
 
     /// Whether a fellow leads too, as one may that took the floor while this member was out of reach, and this one is to give way.
     fn is_outranked(&self) -> bool {
-        let (repairer, first) = (self.repairer, &self.route.repair_sessions[0]);
-        let rival = repairer.floor(&first.batches).senior_rival(self.began);
-        let rival = rival.filter(|_| !repairer.is_urgent(first.to, &self.route.batches()));
+        let first = &self.route.repair_sessions[0];
+        let rival = self.repairer.floor(self.track).senior_rival(self.began);
         rival
             .inspect(|rival| tracing::info!(%first.partition, first.to, rival, "giving way to another leader"))
             .is_some()

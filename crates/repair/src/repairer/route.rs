@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use futures::future::join_all;
 use ledgerline_ledger::{Custody, Derived, Load, Ranges, Seats, Snapshot};
-use ledgerline_messages::repair_sessions::{Content, RepairSession};
+use ledgerline_messages::repair_sessions::{Content, RepairSession, Track};
 use ledgerline_sharing::{Digest, Prg, Seed};
 
 use super::Repairer;
@@ -14,6 +14,8 @@ use crate::{custody_of, lock};
 
 /// A repair pipeline has at most so many, which is a full partition. The links run dry between one repair pipeline and the next.
 const MOST_LOADS: usize = 1024;
+/// A small one has no more than fit in its fellows' docks beside those of a large one.
+const MOST_SMALL_LOADS: usize = 6;
 
 /// The repair sessions of one repair pipeline, and who seems able to take part.
 pub struct Route {
@@ -53,14 +55,22 @@ impl Leg {
 impl Repairer {
     /// The next repair sessions for some of `wanted` that enough members are there to send. Each is a rescue if it must be. They are a
     /// salvage if the log knows of too few holders, or those have just failed.
-    pub(super) async fn route(&self, current: &Snapshot, wanted: &Ranges, failed: &Ranges) -> Option<Route> {
+    pub(super) async fn route(
+        &self,
+        track: Track,
+        current: &Snapshot,
+        wanted: &Ranges,
+        failed: &Ranges,
+    ) -> Option<Route> {
         self.seat.reach(current).await;
         let wanted = &custody_of(&self.seat, current)?.0.retired.stored_for(wanted);
-        match self.route_by_the_log(current, wanted, failed).await {
-            Some(route) if !lock(&self.leading).salvages => Some(route),
+        let mut route = match self.route_by_the_log(current, wanted, failed).await {
+            Some(route) if !lock(&self.leading).salvages[track as usize] => Some(route),
             route if self.seat.can_remake(wanted) => route,
             route => self.salvage(current, wanted).await.or(route),
-        }
+        }?;
+        route.repair_sessions.truncate(if track == Track::Small { MOST_SMALL_LOADS } else { MOST_LOADS });
+        Some(route)
     }
 
     /// The key table goes first, then the batches closest to loss, and of those the newest, which no summary counts. But those that

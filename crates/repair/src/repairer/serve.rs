@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex, Weak};
 use ledgerline_committee::budget::Use;
 use ledgerline_committee::{Class, Committee, Place, PublicKey, Signature, Task};
 use ledgerline_ledger::{History, Load, Ranges, Snapshot, Span, Statement};
-use ledgerline_messages::repair_sessions::{Adopt, Content, Countersign, Join, RepairSession};
+use ledgerline_messages::repair_sessions::{Adopt, Content, Countersign, Join, RepairSession, Track};
 use ledgerline_seat::{Bid, Metadata, Saved, Shape};
 use ledgerline_sharing::{Digest, Fp, Shares};
 use ledgerline_tasks::Running;
@@ -158,8 +158,9 @@ impl Repairer {
             }
             limit.admit(&repair_session, part as u32, now_ms).then_some(())?;
         }
+        let track = self.track_of(&repair_session);
         if !sending && seat != self.seat.place {
-            self.floor(&repair_session.batches).hear(seat);
+            self.floor(track).hear(seat);
             self.watch_holders(&repair_session.batches);
         }
         let carry = Carry {
@@ -167,7 +168,7 @@ impl Repairer {
             leader: seat,
             rotation: (repair_session.nonce as usize).wrapping_add(part),
             is_hopeful: repair_session.is_hopeful,
-            is_urgent: self.is_urgent(repair_session.to, &repair_session.batches),
+            is_urgent: self.is_urgent(repair_session.to, track),
             awaited: Arc::default(),
             senders: senders.n(),
             held: None,
@@ -368,9 +369,10 @@ impl Repairer {
         let Arrival { set_out, batches, papers, parts, jigsaw, .. } =
             arrival.as_mut().filter(|it| it.awaits(&repair_session, part))?;
         self.watch_holders(&repair_session.batches);
-        self.floor(&repair_session.batches).credit(leader, parts.as_ref()?.elements().min(PART));
-        if leader != self.seat.place && !self.is_urgent(repair_session.to, &repair_session.batches) {
-            self.floor(&repair_session.batches).note_rival(leader);
+        let track = self.track_of(&repair_session);
+        self.floor(track).credit(leader, parts.as_ref()?.elements().min(PART));
+        if leader != self.seat.place && track != Track::Small {
+            self.floor(track).note_rival(leader);
         }
         if parts.as_ref()?.is_empty() && jigsaw.as_ref().is_none_or(Jigsaw::is_empty) {
             let now_ms = self.seat.node.replica().current().tip.moment.time_ms;

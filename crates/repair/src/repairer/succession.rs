@@ -123,9 +123,9 @@ impl Repairer {
             (headway.tenure == self.seat.tenure.number).then_some(headway)
         };
         loop {
-            let (headway, parts) = (node.replica().until(due).await, self.floor_of(false).parts);
+            let (headway, parts) = (node.replica().until(due).await, self.parts());
             sleep(TURN).await;
-            let has_had_a_part = self.floor_of(false).parts > parts;
+            let has_had_a_part = self.parts() > parts;
             if has_had_a_part || self.serving.is_receiving() && !self.tasks.lags.own().is_zero() {
                 _ = node.submit(&Entry::Headway(Signed::new(node.network(), &node.keys().signing, headway))).await;
             }
@@ -277,7 +277,7 @@ impl Repairer {
     fn awaits_top_up(&self, current: &Snapshot, own: &Custody, batches: &Ranges) -> bool {
         let holders = own.holders_of_all(batches);
         current.state.roster().serving(&own.committee).iter().any(|seat| !holders.contains(seat))
-            && self.floor_of(false).arrival.is_some_and(|arrival| self.canvass.timing.is_running(arrival, COURTESY))
+            && self.arrival().is_some_and(|arrival| self.canvass.timing.is_running(arrival, COURTESY))
             && self.awaited_top_ups.get_or_init(Instant::now).elapsed() < FOR_TOP_UPS
     }
 

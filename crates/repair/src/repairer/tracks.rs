@@ -1,0 +1,54 @@
+//! What goes on which [`Track`], so that no top-up waits for a handoff, a rescue or the refilling of a disk.
+
+use ledgerline_ledger::{Load, Ranges, Snapshot};
+use ledgerline_messages::repair_sessions::{RepairSession, Track};
+
+use super::Repairer;
+use super::payload::PART;
+use crate::custody_of;
+
+impl Repairer {
+    /// The track for some batches by themselves.
+    pub(super) fn track_for(&self, batches: &Ranges) -> Track {
+        if self.seat.can_remake(batches) {
+            Track::Derived
+        } else if batches.count() <= Load::MAX_BATCHES && self.seat.stored_len(batches) <= PART {
+            Track::Small
+        } else {
+            Track::Large
+        }
+    }
+
+    /// The track that a leader has put a repair session on.
+    pub(super) fn track_of(&self, RepairSession { batches, lane, .. }: &RepairSession) -> Track {
+        match self.track_for(batches) {
+            Track::Small if !Track::Small.lanes().contains(lane) => Track::Large,
+            track => track,
+        }
+    }
+
+    /// Whether some batches are a small top-up of the sitting committee. Members miss new batches all the time, and jobs need holders of
+    /// all. So that has a class of its own, with neither the queues of any bulk nor the waits that those stretch.
+    pub(super) fn is_urgent(&self, to: u64, track: Track) -> bool {
+        let current = self.seat.node.replica().current();
+        track == Track::Small && custody_of(&self.seat, &current).is_some_and(|(partition, _)| partition.tenure == to)
+    }
+
+    /// Those of all that this member has `lacked` that go on a track.
+    ///
+    /// If it lacks much, the short runs that it has missed of a sitting committee's batches are still small, from the newest back.
+    pub(super) fn share_of(&self, track: Track, lacked: &Ranges, current: &Snapshot) -> Ranges {
+        let mut small = Ranges::default();
+        if self.track_for(lacked) == Track::Small {
+            small = lacked.clone();
+        } else if let Some((_, own)) = custody_of(&self.seat, current).filter(|(it, own)| it.tenure == own.tenure) {
+            for run in lacked.without(own.unshared()).as_slice().iter().rev() {
+                small.insert(run.clone());
+                if self.track_for(&small) != Track::Small {
+                    small.remove(run.clone());
+                }
+            }
+        }
+        if track == Track::Small { small } else { lacked.without(&small) }
+    }
+}
