@@ -55,7 +55,9 @@ impl<P: Program> Worker<P> {
         }
         let Some(mut queued) = self.place_in_line(coordinator) else { return false };
         if matches!(queued.stage, Stage::Called) && queued.place.is_next(self.urgency(coordinator, &queued)) {
-            if self.admission(coordinator).has_lapsed {
+            // A repair's plans leave spare senders out, and do not tell them. Their places would lapse, and count against the leader.
+            let may_be_spare = self.program.sole_coordinator().is_some() && !self.task.computes(self.me);
+            if self.admission(coordinator).has_lapsed || may_be_spare {
                 return true;
             }
             queued.stage = Stage::Answered(now);
