@@ -38,7 +38,7 @@ pub struct Floor {
     asking: Arc<()>,
     /// How many repair pipelines it leads, or is about to.
     repair_pipelines: usize,
-    /// Their batches.
+    /// Their batches. A large one has only those that have set out, and leaves the rest to any small one that wants them sooner.
     pub(crate) batches: Ranges,
     /// The last re-sharing when one of those ended.
     ended: Position,
@@ -298,7 +298,9 @@ impl Repairer {
 impl<'a> Lead<'a> {
     fn new(repairer: &'a Repairer, floor: &mut Floor, track: Track, batches: &Ranges) -> Self {
         floor.repair_pipelines += 1;
-        floor.batches.add(batches);
+        if track == Track::Small {
+            floor.batches.add(batches);
+        }
         Self { repairer, track }
     }
 }

@@ -281,7 +281,6 @@ impl Repairer {
         };
         let (loads, is_salvage) = (route.repair_sessions.len(), !route.repair_sessions[0].sharings.is_empty());
         let (track, batches) = (floor.track, route.batches());
-        self.floor(track).batches.add(&batches);
         let is_needless = |current: &Snapshot| {
             self.receiving(current).is_none_or(|own| needy.without(own.holders_of_all(&batches)).is_empty())
         };

@@ -1,5 +1,6 @@
 //! Running repair sessions side by side, and bringing their loads to the log while the next ones are on their way.
 
+use std::collections::VecDeque;
 use std::sync::Mutex;
 use std::time::Duration;
 
@@ -96,12 +97,12 @@ impl<'a> RepairPipeline<'a> {
 
     /// Starts repair session after repair session, until they go wrong or another repair pipeline overtakes it. It is a success if the log takes any.
     pub(crate) async fn run(&self) -> Result<(), Setback> {
-        let mut waiting = &self.route.repair_sessions[..];
+        let mut waiting = VecDeque::from_iter(&self.route.repair_sessions);
         let mut free = Vec::from_iter(self.track.lanes().rev());
         let (mut carrying, mut logging) = (FuturesUnordered::new(), FuturesUnordered::new());
         let mut delivered = Vec::<Delivered>::new();
         let mut due = Instant::now();
-        let (mut logged, mut setback) = (None, Setback::Receivers);
+        let (mut logged, mut setback) = (None, Setback::Overtaken);
         loop {
             let gathers = delivered.len() < ENOUGH && (!waiting.is_empty() || !carrying.is_empty());
             let is_well = tokio::select! {
@@ -133,17 +134,34 @@ impl<'a> RepairPipeline<'a> {
                     is_first
                 }
                 _ = self.window.enter(0, || self.rate()), if gathers && !waiting.is_empty() && !free.is_empty() => {
-                    let next = waiting.split_off_first().zip(free.pop());
-                    carrying.extend(next.map(|(repair_session, lane)| async move { (lane, self.deliver(repair_session, lane).await) }));
+                    let next = self.take_next(&mut waiting).and_then(|next| Some((next, free.pop()?)));
+                    carrying.extend(next.map(|(repair_session, lane)| async move { (lane, self.deliver(&repair_session, lane).await) }));
                     true
                 }
                 else => break,
             };
             if !is_well || (!waiting.is_empty() && self.is_outranked()) {
-                waiting = &[];
+                waiting.clear();
             }
         }
         logged.unwrap_or(Err(setback))
+    }
+
+    /// The next load, unless it has become needless. A large route takes minutes, in which jobs come to wait for other batches, and small
+    /// repairs bring some.
+    fn take_next(&self, waiting: &mut VecDeque<&RepairSession>) -> Option<RepairSession> {
+        let (repairer, current) = (self.repairer, self.repairer.seat.node.replica().current());
+        let awaited = repairer.awaited_by_jobs(&current);
+        let mut next = waiting.remove(waiting.iter().position(|it| it.batches.meets(&awaited)).unwrap_or(0))?.clone();
+        if self.track == Track::Large && next.sharings.is_empty() {
+            let needed = custody_of(&repairer.seat, &current)?.1.sponsored(self.sponsor, &next.batches);
+            let needed = needed.without(&repairer.floor(Track::Small).batches);
+            if needed.as_slice().len() <= Load::MAX_RANGES {
+                next.batches = Some(needed).filter(|it| !it.is_empty())?;
+            }
+        }
+        repairer.floor(self.track).batches.add(&next.batches);
+        Some(next)
     }
 
     /// Some receivers of some batches. Without one of them all is carried again, so a pause is waited out if that is much, while the other

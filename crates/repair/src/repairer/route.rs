@@ -73,8 +73,8 @@ impl Repairer {
         Some(route)
     }
 
-    /// The key table goes first, then the batches closest to loss, and of those the newest, which no summary counts. But those that
-    /// have `failed` must not keep the member from others.
+    /// The key table goes first, then what standard questions wait for, then the batches closest to loss, and of those the newest.
+    /// But those that have `failed` must not keep the member from others.
     pub(super) async fn route_by_the_log(&self, current: &Snapshot, wanted: &Ranges, failed: &Ranges) -> Option<Route> {
         let (partition, own) = custody_of(&self.seat, current)?;
         let probed =
@@ -84,7 +84,8 @@ impl Repairer {
         if receivers.count() < own.committee.quorum() {
             return None;
         }
-        let mut stretches = stretches(wanted, failed, &sources);
+        let awaited = self.awaited_by_jobs(current);
+        let mut stretches = stretches(wanted, &[failed, &awaited], &sources);
         stretches.retain(|stretch| !receivers.without(own.holders_of(stretch.start)).is_empty());
         stretches.retain(|stretch| best_source(&sources, stretch.start).is_some());
         // The senders' halves of a split store are copied from the oldest batch on.
@@ -94,7 +95,13 @@ impl Repairer {
         }
         stretches.sort_by_cached_key(|&Range { start, .. }| {
             let holders = best_source(&sources, start).map(|source| holders(source, start));
-            (failed.contains(start), !Derived::is_table(start), holders, Derived::is_pack(start))
+            (
+                failed.contains(start),
+                !Derived::is_table(start),
+                !awaited.contains(start),
+                holders,
+                Derived::is_pack(start),
+            )
         });
         let first = stretches.first()?.start;
         let (source, senders) = best_source(&sources, first)?;
@@ -153,6 +160,7 @@ impl Repairer {
         let (mut loads, current) = (Vec::<(Ranges, bool)>::new(), self.seat.node.replica().current());
         // Jobs wait only for the batches that no summary counts, so those do not wait for the rest of a load.
         let counted = custody_of(&self.seat, &current).map_or(0, |(partition, _)| partition.summarised_end());
+        let awaited = self.awaited_by_jobs(&current);
         let (mut common, mut elements) = (Seats::default(), 0);
         for mut stretch in stretches.map(Iterator::peekable) {
             let holders = stretch.peek().map(|&first| source.holders_of(first)).unwrap_or_default().among(present);
@@ -166,7 +174,7 @@ impl Repairer {
                 // A sender may have the batches from before a split only in the store of the whole, and the rest in its own.
                 let is_inherited = |batch| source.forebear.is_some_and(|forebear| batch < forebear.batches);
                 let width = |batch| self.seat.batch(batch).map(|saved| self.seat.shape(&saved).width);
-                let kind = |batch| (is_inherited(batch), batch < counted, width(batch));
+                let kind = |batch| (is_inherited(batch), batch < counted, awaited.contains(batch), width(batch));
                 let is_alike = |first| kind(first) == kind(batch);
                 let has_room = |(load, is_rescue): &(Ranges, bool)| {
                     *is_rescue == rescue
@@ -198,7 +206,7 @@ pub(super) fn has_a_pack(load: &Ranges, batch: u64) -> bool {
 /// Those of some batches that under 2t+1 of the members who are present hold.
 pub(super) fn short_of_holders(custody: &Custody, present: Seats, batches: &Ranges) -> Ranges {
     let (source, mut short) = ((custody, present), Ranges::default());
-    let stretches = stretches(batches, &Ranges::default(), &[source]).into_iter();
+    let stretches = stretches(batches, &[], &[source]).into_iter();
     stretches.filter(|it| holders(source, it.start) < custody.committee.quorum()).for_each(|it| short.insert(it));
     short
 }
@@ -206,11 +214,11 @@ pub(super) fn short_of_holders(custody: &Custody, present: Seats, batches: &Rang
 /// A committee, and its members who are present.
 type Source<'a> = (&'a Custody, Seats);
 
-/// Cuts `wanted` wherever anybody's holdings change, so that the work of choosing does not grow with the batches.
-fn stretches(wanted: &Ranges, failed: &Ranges, sources: &[Source<'_>]) -> Vec<Range<u64>> {
+/// Cuts `wanted` wherever anybody's holdings change, and at the edges of some `others`, so that the work of choosing does not grow with the batches.
+fn stretches(wanted: &Ranges, others: &[&Ranges], sources: &[Source<'_>]) -> Vec<Range<u64>> {
     let shelves =
         sources.iter().flat_map(|(custody, _)| (0..custody.committee.n()).filter_map(|seat| custody.missing(seat)));
-    let ranges = shelves.chain([wanted, failed]).flat_map(Ranges::as_slice);
+    let ranges = shelves.chain([wanted]).chain(others.iter().copied()).flat_map(Ranges::as_slice);
     let derived = wanted.as_slice().iter().filter(|range| range.start >= Derived::SERIES).cloned().flatten();
     let cuts = Vec::from_iter(BTreeSet::from_iter(ranges.flat_map(|range| [range.start, range.end]).chain(derived)));
     cuts.windows(2).map(|pair| pair[0]..pair[1]).filter(|stretch| wanted.contains(stretch.start)).collect()

@@ -34,15 +34,23 @@ impl Repairer {
         track == Track::Small && custody_of(&self.seat, &current).is_some_and(|(partition, _)| partition.tenure == to)
     }
 
+    /// The batches that standard questions need of this member's committee. They go ahead of the rest, which only scans read.
+    pub(super) fn awaited_by_jobs(&self, current: &Snapshot) -> Ranges {
+        let sits = custody_of(&self.seat, current).is_some_and(|(partition, own)| partition.tenure == own.tenure);
+        if sits { self.seat.beside_summary(current) } else { Ranges::default() }
+    }
+
     /// Those of all that this member has `lacked` that go on a track.
     ///
-    /// If it lacks much, the short runs that it has missed of a sitting committee's batches are still small, from the newest back.
+    /// If it lacks much, short runs of a sitting committee's batches are still small, from the newest back: those that it has missed,
+    /// and those that standard questions wait for.
     pub(super) fn share_of(&self, track: Track, lacked: &Ranges, current: &Snapshot) -> Ranges {
         let mut small = Ranges::default();
         if self.track_for(lacked) == Track::Small {
             small = lacked.clone();
         } else if let Some((_, own)) = custody_of(&self.seat, current).filter(|(it, own)| it.tenure == own.tenure) {
-            for run in lacked.without(own.unshared()).as_slice().iter().rev() {
+            let bulk = own.unshared().without(&self.awaited_by_jobs(current));
+            for run in lacked.without(&bulk).as_slice().iter().rev() {
                 small.insert(run.clone());
                 if self.track_for(&small) != Track::Small {
                     small.remove(run.clone());

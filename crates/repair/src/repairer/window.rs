@@ -43,7 +43,8 @@ impl Window {
     pub(crate) async fn enter(&self, memory: usize, rate: impl Fn() -> u64) -> Slot<'_> {
         let (_turn, mut parts) = (self.turnstile.lock().await, self.parts.subscribe());
         let has_room = |parts: &Vec<usize>| {
-            let open = self.began.elapsed().div_duration_f64(OPENING).powi(2).min(rate() as f64 / USUAL_RATE as f64).min(1.0);
+            let open =
+                self.began.elapsed().div_duration_f64(OPENING).powi(2).min(rate() as f64 / USUAL_RATE as f64).min(1.0);
             parts.len() < FEWEST || (parts.iter().sum::<usize>() + memory) as f64 <= open * MEMORY as f64
         };
         while timeout(LOOK, parts.wait_for(has_room)).await.is_err() {}
