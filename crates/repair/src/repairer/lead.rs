@@ -167,9 +167,9 @@ impl Repairer {
                 self.pleaded.notified().await;
                 continue;
             };
-            // The plea may have come of a salvage, and then it takes one to answer it.
-            if let Some(Err(Setback::Senders)) = self.answer(leader, &plea).await {
-                self.answer(leader, &plea).await;
+            // One load shows whether the holders take part. The plea may have come of a salvage, and then it takes one to answer it.
+            if let Some(Ok(()) | Err(Setback::Senders)) = self.answer(leader, &plea, 1).await {
+                self.answer(leader, &plea, usize::MAX).await;
             }
             if self.wants(&self.seat.node.replica().current(), u64::MAX).is_none() {
                 [Track::Small, Track::Large].into_iter().for_each(|track| self.floor(track).forgive());
@@ -177,8 +177,8 @@ impl Repairer {
         }
     }
 
-    /// Leads for a plea's batches in this member's turn, unless a fellow has got them there by then, or it has itself failed with those holders.
-    async fn answer(&self, leader: Place, plea: &Plea) -> Option<Result<(), Setback>> {
+    /// Leads for so many `loads` of a plea's batches in this member's turn, unless a fellow has got them there by then, or it has itself failed with those holders.
+    async fn answer(&self, leader: Place, plea: &Plea, loads: usize) -> Option<Result<(), Setback>> {
         let index = self.seat.index();
         let unmet = plea.unmet(&index.borrow());
         let sponsor = Some(leader as u8).filter(|_| !self.seat.can_remake(&unmet));
@@ -192,7 +192,8 @@ impl Repairer {
         let floor = self.await_floor(track, wants).await?;
         let current = self.seat.node.caught_up().await;
         self.seat.reach(&current).await;
-        let route = self.route(track, &current, &wants(&current)?, &Ranges::default()).await?;
+        let mut route = self.route(track, &current, &wants(&current)?, &Ranges::default()).await?;
+        route.repair_sessions.truncate(loads);
         let needy = route.receivers.without(plea.passed_over);
         Some(self.lead(floor, &route, Cause::Plea { needy, sponsor }, 0).await)
     }
