@@ -156,7 +156,8 @@ impl Timing {
         }
     }
 
-    fn lag(&self) -> Duration {
+    /// How long its bytes take at present, on the worst link that cannot be worked around.
+    pub fn lag(&self) -> Duration {
         let lags = self.lags.all(self.class);
         if lags.is_empty() {
             return Duration::ZERO;

@@ -133,7 +133,7 @@ impl<'a> RepairPipeline<'a> {
                     logging.push(self.log(alike));
                     is_first
                 }
-                _ = self.window.enter(0, || self.rate()), if gathers && !waiting.is_empty() && !free.is_empty() => {
+                _ = self.window.enter(0, || self.canvass.timing.lag()), if gathers && !waiting.is_empty() && !free.is_empty() => {
                     let next = self.take_next(&mut waiting).and_then(|next| Some((next, free.pop()?)));
                     carrying.extend(next.map(|(repair_session, lane)| async move { (lane, self.deliver(&repair_session, lane).await) }));
                     true
@@ -170,14 +170,6 @@ impl<'a> RepairPipeline<'a> {
         let at_stake = self.repairer.seat.stored_len(batches).min(PART) as f64 / PART as f64;
         let forbearance = LONGEST_PAUSE.mul_f64(at_stake) / (1 + u32::from(rescue));
         Audience { forbearance, ..self.canvass.fellows(seats) }
-    }
-
-    /// The bytes a second that 2t+1 of the receivers say they can send.
-    fn rate(&self) -> u64 {
-        let (committee, list) = (&self.repairer.seat.committee, self.repairer.tasks.suspect_list());
-        let mut rates = Vec::from_iter(committee.members.iter().map(|member| list.rate(&member.id)));
-        rates.sort_unstable();
-        rates[committee.n() - committee.quorum()]
     }
 
     /// Whether a fellow leads too, as one may that took the floor while this member was out of reach, and this one is to give way.
@@ -339,7 +331,7 @@ impl<'a> RepairPipeline<'a> {
         // An attempt at a whole part takes most of the patience to stall. The load's other parts would be lost with it.
         let patience = self.patience.mul_f64(1.0 + 2.0 * method.elements() as f64 / PART as f64);
         let memory = |is_sender| method.memory(repair_session.is_hopeful, repairer.seat.committee.n(), is_sender);
-        let slot = self.window.enter(memory(true) + memory(false), || self.rate()).await;
+        let slot = self.window.enter(memory(true) + memory(false), || self.canvass.timing.lag()).await;
         let (awaited, entered) = (left.get(), Instant::now());
         let (senders, receivers) = self.convene(repair_session, part, senders, awaited).await?;
         left.keep(receivers);
