@@ -29,9 +29,12 @@ impl Repairer {
 
     /// Whether some batches are a small top-up of the sitting committee. Members miss new batches all the time, and jobs need holders of
     /// all. So that has a class of its own, with neither the queues of any bulk nor the waits that those stretch.
+    ///
+    /// The summary goes so too while the bulk is still to come, since standard questions then wait for little else.
     pub(super) fn is_urgent(&self, to: u64, track: Track) -> bool {
         let current = self.seat.node.replica().current();
-        track == Track::Small && custody_of(&self.seat, &current).is_some_and(|(partition, _)| partition.tenure == to)
+        let sitting = custody_of(&self.seat, &current).map(|it| it.0).filter(|partition| partition.tenure == to);
+        sitting.is_some_and(|it| track == Track::Small || (track == Track::Derived && !it.awaited_bulk().is_empty()))
     }
 
     /// The batches that standard questions need of this member's committee. They go ahead of the rest, which only scans read.
