@@ -168,7 +168,8 @@ impl Repairer {
             leader: seat,
             rotation: (repair_session.nonce as usize).wrapping_add(part),
             is_hopeful: repair_session.is_hopeful,
-            is_urgent: self.is_urgent(repair_session.to, track),
+            // A small rescue's committee is about to sit, and its members then go by the lag of urgent bytes.
+            is_urgent: self.is_urgent(repair_session.to, track) || (track == Track::Small && repair_session.rescue),
             awaited: Arc::default(),
             senders: senders.n(),
             held: None,
