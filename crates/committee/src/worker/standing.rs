@@ -167,8 +167,16 @@ impl<P: Program> Worker<P> {
             has_others && self.is_laggard(place) && !has_excuse
         };
         let is_own = coordinator == self.me;
+        // A part of a repair is dear, and a member that is merely late may have a broken link, which witnesses make up for.
+        let is_worth_it = |&place: &Place| {
+            let is_silent = !self.host.suspect_list.is_expected(&self.node(place));
+            self.program.sole_coordinator().is_none() || self.is_slow(place) || is_silent
+        };
         let is_hopeless = match is_own {
-            true => plan.serial + 1 < self.allowance() && run.attempt.holding_up(|_| false).iter().any(is_replaceable),
+            true => {
+                let late = run.attempt.holding_up(|_| false);
+                plan.serial + 1 < self.allowance() && late.iter().any(|it| is_replaceable(it) && is_worth_it(it))
+            }
             false => self.is_laggard(coordinator) || self.coordinates_badly(coordinator),
         };
         let run = self.following.get_mut(&coordinator).and_then(|following| following.run.as_mut());
