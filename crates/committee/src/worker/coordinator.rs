@@ -418,10 +418,11 @@ impl<P: Program> Worker<P> {
             self.events.push_back(Event::Inconclusive);
         }
         self.count_senders(|worker, sender| {
-            let is_only_slow = worker.is_slow(sender)
-                && worker.is_innocent(sender)
-                && !worker.consult(sender, SuspectList::is_very_slow);
-            worker.coordinating.holders.contains(&sender) && (worker.is_wanted(sender) || is_only_slow)
+            // One that has only now turned out to be very slow comes last in the second plan, and has next to nothing to send.
+            let is_there = worker.is_slow(sender) || worker.host.suspect_list.is_expected(&worker.node(sender));
+            let may_do = worker.coordinating.serial == 1 || !worker.consult(sender, SuspectList::is_very_slow);
+            let is_only_late = is_there && may_do && worker.is_innocent(sender);
+            worker.coordinating.holders.contains(&sender) && (worker.is_wanted(sender) || is_only_late)
         });
         // Once every liar has spoilt an attempt, the crew has one only for want of others, and hurrying will not help.
         let excused = if why == Halt::Spoilt { self.allowance() } else { 0 };

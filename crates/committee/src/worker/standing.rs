@@ -170,7 +170,7 @@ impl<P: Program> Worker<P> {
         // A part of a repair is dear, and a member that is merely late may have a broken link, which witnesses make up for.
         let is_worth_it = |&place: &Place| {
             let is_silent = !self.host.suspect_list.is_expected(&self.node(place));
-            self.program.sole_coordinator().is_none() || self.is_slow(place) || is_silent
+            self.program.sole_coordinator().is_none() || is_silent || (self.is_slow(place) && !run.attempt.has_excuse())
         };
         let is_hopeless = match is_own {
             true => {
