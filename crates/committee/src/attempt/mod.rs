@@ -128,7 +128,12 @@ impl<O: Send> Attempt<O> {
             Word::Dispute => return self.hear_dispute(from),
             _ if self.is_idle() => return self.follow(from, step, word),
             _ if self.follower.is_some() => return,
-            Word::Note { note, parcel } => self.take_note(step, note, parcel),
+            Word::Note { note, parcel } => {
+                if parcel.is_none() && note.header().speaker == from {
+                    self.steps[step].witnessed.bare.insert(from);
+                }
+                self.take_note(step, note, parcel);
+            }
             Word::Missing(speakers, mailboxes) => self.hear_complaint(step, from, &speakers, &mailboxes),
             Word::Demand(member, mailbox) => self.hand_over(step, from, member, mailbox),
             Word::Handover { note, waybill, ciphertext } => self.take_handover(step, from, note, waybill, ciphertext),

@@ -11,7 +11,6 @@ use bytes::Bytes;
 use ledgerline_sharing::{Digest, Seed, dealing};
 
 use super::Attempt;
-use super::step::Step;
 use crate::exchange::Round;
 use crate::handover::{Mailbox, Protest, Waybill};
 use crate::message::Word;
@@ -30,6 +29,8 @@ pub(super) struct Witnessed {
     parcels: Option<Vec<Bytes>>,
     /// As a member: how often it has complained.
     complaints: usize,
+    /// As a member: the speakers who have themselves sent it a note with no parcel. Anybody could pass one on.
+    pub bare: BTreeSet<Place>,
 }
 
 impl Witnessed {
@@ -65,12 +66,26 @@ impl<O: Send> Attempt<O> {
         }
     }
 
-    /// A broken link would else cost a timeout at every step.
+    /// A broken link would else cost a timeout at every step. Nor does a parcel follow once its dealer has [said its note again](Self::say_again).
     pub(super) fn complain_early(&mut self) {
-        let is_in_vain =
-            |step: &Step| step.witnessed.complaints == 0 && step.missing().iter().all(|it| self.cut_off.contains(it));
-        if !self.cut_off.is_empty() && self.steps.last().is_some_and(is_in_vain) {
+        let Some(step) = self.steps.last().filter(|step| step.witnessed.complaints == 0) else { return };
+        let is_bare = |speaker: &Place| self.setting.task.senders.is_some() && step.witnessed.bare.contains(speaker);
+        let missing = step.missing();
+        if !missing.is_empty() && missing.iter().all(|speaker| self.cut_off.contains(speaker) || is_bare(speaker)) {
             self.complain();
+        }
+    }
+
+    /// Sends this member's notes again to one whose link has broken with some on their way. It asks for any parcel that it lacks, since
+    /// it may have restarted, and have no use for them.
+    pub fn say_again(&mut self, place: Place) {
+        let setting = self.setting.clone();
+        for index in (0..self.steps.len()).filter(|_| setting.plan.everybody().any(|it| it == place)) {
+            let step = &self.steps[index];
+            let note = step.notes.get(&setting.me).filter(|_| step.round.overheard || setting.is_owed_parcels(place));
+            if let Some(note) = note.cloned() {
+                self.send(place, index, Word::Note { note, parcel: None });
+            }
         }
     }
 

@@ -22,6 +22,12 @@ impl<P: Program> Worker<P> {
             (0..self.task.places()).filter(|&place| place != self.me && self.node(place) == *node).collect();
         places.iter().for_each(|&place| self.coordinating.strike_off(place));
         places.iter().for_each(|&place| _ = self.lost.entry(place).or_insert(self.now));
+        // A repair's timeouts follow its lag, which on narrow lines makes them minutes.
+        let repair = self.program.sole_coordinator();
+        if let Some((leader, run)) = repair.and_then(|it| Some((it, self.following.get_mut(&it)?.run.as_mut()?))) {
+            places.iter().for_each(|&place| run.attempt.say_again(place));
+            self.follow_up(leader);
+        }
         let places = Vec::from_iter(places.into_iter().filter(|&place| !self.cannot_spare(place)));
         for run in self.following.values_mut().filter_map(|following| following.run.as_mut()) {
             let was_alive = run.is_alive();
