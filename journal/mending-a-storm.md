@@ -38,9 +38,10 @@ So a wide window does harm under the throttle: parts took 100 s, and every timeo
 | --- | --- | --- | --- | --- |
 | eight dead, pauses | 56 | 40 | 23.6 | |
 | three dead, pauses, uploads and jobs | not run | 62 | about 22 | 36 |
-FIVE
-That is 1.7 times the limit for a rescue, and 1.7 times for a handoff and its jobs together. **Against the handoff's bytes alone it is 2.8 times.** Receipts took 1.2 s meanwhile, and 1.8 at worst. Scans took 8 to 21 s, for 6 to 12 before the draw.
-The "after" is of a build from before the last changes to the window's opening and to giving up.
+| five dead, the same | not run | 77 | about 22 | 42 |
+
+That is 1.7 times the limit for a rescue, and 1.7 to 1.8 times for a handoff and its jobs together. **Against the handoff's bytes alone it is 2.8 to 3.5 times.** Receipts took 1.2 s meanwhile, and 1.8 at worst. With three dead, scans took 8 to 21 s, for 6 to 12 before the draw.
+"After" has the other two entries' changes too. It is of builds from before the last changes to giving up, and for eight and three dead to the window's opening.
 
 ## What was chosen
 
@@ -65,6 +66,8 @@ The "after" is of a build from before the last changes to the window's opening a
 | that the lag alone could | a lag is known only as it grows, so again nine set out. The time that it accounts for now does not open the window |
 | that everybody who joined a part is worth a wait at its roll call | a liar who joins and says no more cost 8 s for every four parts, and a test of 95 s took 212. Only those who have missed no part of the load are waited for |
 | that giving a part up for a laggard is cheap | the load then became a rescue, and its other parts were lost. That trebled the bytes beside a broken link |
+| that a stretched timeout only makes a lost message late | at 150 kbit/s a link broke with a parcel on it, and nobody had asked for that 500 s later. Its dealer now says its notes again, and the member asks at once |
+| that any note without its parcel could be the sign for that | a review showed that a liar could pass every note on early, and have all parcels go through the leader. Only the dealer's own counts |
 
 ## What it costs
 
@@ -79,4 +82,5 @@ The "after" is of a build from before the last changes to the window's opening a
 - **Runs this short are a third ramp.** Of the rescue's 40 s, half of the parts had come after 27, and the rest in 12. No run here was long enough to show the steady rate, and none was on real links.
 - **Beside unbroken scans a handoff has its weight's share,** and its parts end in bunches: the first 24 of 42 took 20 to 25 s each, and the rest 6 to 8.
 - **A line's first 2 s tell nothing.** On lines of 1 Mbit/s a question still waits for the two parts that are under way.
+- **A batch whose load has set out comes with that load,** even if a withdrawal then has questions wait for it: 148 s on such lines.
 - **A leader that brings no part for 35 s is joined by another.** It cannot be told from a liar that keeps the floor. That did not happen in any run here, even with three deaths and two members lacking.
