@@ -61,9 +61,38 @@ These are single runs, on an AMD EPYC of 32 virtual cores. The slow members' poo
 
 **Three dead cost far more than five,** since a handoff with up to three vacancies gave way to jobs, and one with more did not. Its jobs were hardly slower than in the calm, and the links were about two fifths full.
 
+## After
+
+This is `e3dd2c2e` against a trial build with all the changes to jobs, lines and repairs, three times each, by turns, on new trips. That build lacked the last few mends, some of them to repairs.
+
+| Seconds | Limit | `e3dd2c2e`: calm | slow, moving | times calm | The newer: calm | slow, moving | times calm |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| median by city, the mean of two | 7.5 | 11.2, 11.3, 11.6 | 13.4, 11.1, 11.9 | 1.0 to 1.2 | 11.6, 12.2, 11.5 | **19.1, 18.0, 15.5** | 1.35 to **1.65** |
+| median driver | 9.2 | 14.5, 14.3, 14.6 | 25.9, 20.7, 21.4 | 1.45 to **1.8** | 14.8, 14.2, 14.7 | **24.5, 28.9, 26.5** | **1.65 to 2.0** |
+| windowed median, 19 chunks | 12.4 | 16.9, 16.4, 17.7 | 19.7, 25.2, 24.9 | 1.2 to **1.55** | 15.1, 16.0, 15.3 | **28.9, 27.3, 25.2** | **1.65 to 1.9** |
+| regression, the mean of two | 1.4 | 2.2, 2.3, 2.4 | 4.4, 3.6, 3.2 | 1.35 to **2.0** | 2.5, 2.3, 2.4 | 3.6, 3.6, 3.9 | 1.4 to **1.6** |
+| a receipt's p99 | | 2.1, 2.1, 2.0 | 2.9, 2.6, 3.9 | | 2.0, 2.3, 2.1 | 3.8, 2.8, 2.6 | |
+| MB sent in the six jobs | | 122 to 125 | 162 to 181 | | 116 to 118 | 427 to 468 | |
+| a node's most memory, MB | | 171 to 182 | 314 to 344 | | 174 to 176 | **532 to 579** | |
+| the windowed median's rounds that fell back, % | | 0 | 0, 86, 45 | | 0 | 0 | |
+
+**The target of 1.5 is missed, and beside a handoff the medians are slower than they were.** A member now sends about 330 MB more than in the calm, where it sent 50 more, and nobody falls back.
+We take the shared line to be the cause: before that change, `bdde9f86` kept within 1.3 times. Slow members without a handoff were not timed on this build.
+
+| Seconds from the kill until whole. The limit is 39 or 40 | `e3dd2c2e` | The newer |
+| --- | --- | --- |
+| three dead | not in 160 once; twice our limit of 320 for the run cut it off | 82, 82, 81, of which 32 are the draw's: **2.1 times** |
+| a median driver meanwhile: the middle one; the worst | 13.9; 16.1 | 15.8 to 16.4; 21.3 to 23.0 |
+| eight dead | 55, 47, 49 | 48, 49, 46: 1.2 times |
+| a receipt's p99 then | 10.8, 10.8, 10.7 | 9.6, 11.1, 10.3 |
+| five dead | no figure | no figure |
+
+**The storm of five was lost to the benchmark's own fault,** in all six runs. It drew a windowed median that no city has over four drivers for, as we counted afterwards, and the checker refuses a question with nothing to publish.
+So the rest of that storm's answers were not checked, nor were those of the two storms that were cut off. All others were right. The checker should take an empty table in a storm, and does not yet.
+
 ## Where the time goes
 
-This is that run of `bdde9f86`, by `bench phases`: the seconds of the first 90% of the members, added up over a job's rounds. *The tail* is from when half of them had summed until the last had, which no job waited for unless that one was needed.
+This is the run of `bdde9f86`, by `bench phases`: the seconds of the first 90% of the members, added up over a job's rounds. *The tail* is from when half of them had summed until the last had, which no job waited for unless that one was needed.
 
 | | | Limit | Wait | Until the totals | Of that, summing | The tail | Masks | Concluding | The log | In all these: computing and disk | Sending |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -115,7 +144,8 @@ The runs of the two older commits with slow members were cut off by our own time
 
 ## What stands in the way
 
+- **A handoff's part of the line.** Beside one the newer's windowed median sums for 16 to 17 s, for 10 in the calm, and a median concludes in 8 to 11 s, for 5. Jobs and the handoff cannot both have the line, but a conclusion's few bytes could go first.
 - **The conclusion,** as the table shows. Even in the calm it is two fifths of a median.
 - **The draw.** It came 32 to 37 s after three or five deaths, for a grace period of 20. That is a fixed cost, so it matters little at full size.
 - **A lost quorum.** With eight dead a median waited for nearly the whole rescue, though the partition had a summary.
-- **This benchmark is milder than the full size.** There nearly every partition fell back and scans took ten times their limit. Here no job of `e3dd2c2e` took over 2.5 times its calm wait. So meeting its targets does not show that those of the full size are met.
+- **This benchmark is milder than the full size.** There nearly every partition fell back and scans took ten times their limit. Here no job of `e3dd2c2e` took three times its calm wait. So meeting its targets does not show that those of the full size are met.
