@@ -154,6 +154,7 @@ One file for each decision: the problem, the options that were tried, their numb
 - [Calm repairs](calm-repairs.md): only evidence brings the dearer protocol, and a load has one leader
 - [Keeping what a handoff has moved](keeping-what-has-moved.md): carrying on after a storm makes no partition whole sooner; halfway goes by bytes
 - [Answers during a rescue](answers-in-a-rescue.md): why standard questions stopped, and scans that give up their places
+- [Mending a storm](mending-a-storm.md): how repairs fill the lines beside pauses, and why no queue replaced the leaders' consent
 
 ## The archive
 

@@ -1,6 +1,6 @@
 # FS5. Standard questions stopped during a rescue
 
-**Status:** partly fixed. The last three fixes are [written, and not yet in the product](RP2-repairs-beside-faults.md).
+**Status:** the causes that the simulator showed are fixed. That they were those at full size is inferred.
 
 **Found by** the second run at full size.
 

@@ -14,7 +14,6 @@ those that are open, and [an earlier table](../earlier-figures.md#what-the-fixes
 - [AS7. The time zones are out of date](AS7-old-time-zones.md)
 - [MD3. A withdrawal's notice loses its date in the archive](MD3-a-retired-notice-has-no-date.md)
 - [PY2 to PY4. What the tests of links and of totals leave, and what they cost](PY2-PY4-what-the-test-of-links-leaves.md)
-- [RP2, FS3, FS4. Repairs crawl beside pauses, or a broken link between holders](RP2-repairs-beside-faults.md)
 
 ## Partly fixed
 
@@ -78,6 +77,7 @@ those that are open, and [an earlier table](../earlier-figures.md#what-the-fixes
 - [FS5. Standard questions stopped during a rescue](FS5-standard-questions-stop.md)
 - [FS9. A lost or passed-over member has chunks repeat their earlier rounds](FS9-lost-crews.md)
 - [SC1, SC4, FS8. A committee fell back though nobody had lied](SC1-SC4-FS8-falling-back-for-nothing.md)
+- [FS3, FS4, FS7. Rescues crawled, and top-ups waited behind them](FS3-FS4-FS7-repairs-that-crawled.md)
 
 ## Fixed
 
@@ -456,3 +456,4 @@ those that are open, and [an earlier table](../earlier-figures.md#what-the-fixes
 - [SC3. A member whose line was once slow stayed out of every crew](SC3-once-slow-for-good.md)
 - [TS2. A line that is narrow for good was sounded for ever](TS2-sounding-for-ever.md)
 - [TS3. While the log stood still, a member that could not say what it had was called a holder](TS3-a-holder-that-cannot-say.md)
+- [RP2. A top-up stood still while two holders had no link](RP2-holders-that-lose-their-link.md)
