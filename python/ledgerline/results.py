@@ -45,12 +45,15 @@ class Result:
         self.ranges: tuple[int, ...] | None = None
         #: The first and the last day on which its trips were saved, if it names any.
         self.saved: tuple[date, ...] | None = None
+        #: The job of the study that it revises, if it is a revision.
+        self.again: str | None = None
         #: For a table or a fit, what the command prints under it: what is withheld and why, and which trips are left out.
         self.notes: list[str] = []
         self._exhibit = exhibit
 
     def _note(self, found: dict[str, Any]) -> None:
         self.excluded, self.since, self.interim = found["excluded"], found["since"], found["interim"]
+        self.again = found.get("again")
         if "sample" in found:
             self.sample, self.ranges = found["sample"], tuple(found["ranges"])
         if "saved" in found:

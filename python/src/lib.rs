@@ -9,7 +9,7 @@ use std::time::Duration;
 use ledgerline_client::files::FileError;
 use ledgerline_client::home::Home;
 use ledgerline_client::{
-    Caveats, Client, Headway, Interim, Listed, Run, SeriesSoFar, Standing, bases, lock, printed_table,
+    Caveats, Client, Headway, Interim, Listed, Run, SeriesSoFar, Standing, bases, check_whole, lock, printed_table,
 };
 use ledgerline_committee::SigningKey;
 use ledgerline_ledger::{JobId, Position};
@@ -157,6 +157,9 @@ impl Session {
                 }
             };
             let (answer, caveats) = client.answer_on(job, version, &question, note).await.map_err(refused)?;
+            if let Err(why @ ledgerline_client::Refused::InFull(_)) = check_whole(&answer) {
+                return Err(refused(why));
+            }
             let mut found = found(job, &caveats.interim(is_interim), &answer);
             found["earlier"] = json!(client.earlier(&question, version, &answer).await);
             Ok(found.to_string())
@@ -218,7 +221,8 @@ impl Session {
     /// The file that `ledgerline verify` checks.
     fn exhibit(&self, py: Python<'_>, job: &str, seconds: f64) -> PyResult<Vec<u8>> {
         self.wait(py, seconds, self.client.exhibit(parse(job)?), || Ok(()))?
-            .ok_or_else(|| refused("the job has no answer"))
+            .ok_or_else(|| refused("the job has no answer"))?
+            .map_err(refused)
     }
 }
 

@@ -1,6 +1,7 @@
 """A study from Python, on a network with reviewers."""
 
 import pickle
+import time
 from fractions import Fraction
 
 import pandas
@@ -74,6 +75,30 @@ def test_one_review_gives_each_answer_by_name_and_one_exhibit(folder):
     revised = job.result(**PATIENT)
     assert (revised.version, revised["tips"].rows) == (study.version, study["tips"].rows)
     assert (revised.question["again"], revised["waits"].rows) == (study.job, [(taken.wait_s.sum(),)])
+    assert (study.again, revised.again, revised["waits"].again) == (None, study.job, study.job)
+
+
+def test_a_study_that_is_refused_in_full_has_no_answer_and_no_exhibit(tmp_path):
+    network = tmp_path / "pool"
+    try:
+        run("local", "up", network, "--nodes", 4, "--committee", 4, "--reviewers", 0)
+        pool, nobody = ledgerline.connect(network, **PATIENT), STUDY[STUDY.rindex("[[question]]") :]
+        run("synth", "--rows", 100, "--seed", 3, "--out", tmp_path / "trips.csv")
+        run("--network", network, "load", tmp_path / "trips.csv")
+        (tmp_path / "once.toml").write_text(nobody)
+        with pytest.raises(ledgerline.Refused, match="every question of the study was refused"):
+            pool.study(tmp_path / "once.toml", **PATIENT)
+
+        (tmp_path / "standing.toml").write_text('every = "week"\nfrom = 2025-03-03\nruns = 1\n' + nobody)
+        job = pool.submit_study(tmp_path / "standing.toml")
+        while not (runs := job.result(**PATIENT).runs):
+            time.sleep(0.2)
+        (only,) = runs.values()
+        with pytest.raises(ledgerline.Refused, match="every question of the study was refused"):
+            only.export(tmp_path / "exhibit")
+        assert not (tmp_path / "exhibit").exists()
+    finally:
+        run("local", "down", network)
 
 
 def test_a_mistake_in_the_file_is_named(folder):

@@ -9,6 +9,7 @@ import type { Heading } from "../src/pool/frame.ts";
 import { ask, explain } from "../src/pool/jobs.ts";
 import { Pool } from "../src/pool/pool.ts";
 import { unhex } from "../src/sharing/borsh.ts";
+import { prospect } from "../src/ui/series.tsx";
 import { OWN } from "./browser/driver.ts";
 import { ownStage, researcher } from "./browser/stage.ts";
 import { crowd, load } from "./support/analysts.ts";
@@ -95,4 +96,50 @@ test("a driver sees the series for their own city", async () => {
   await page.getByRole("img", { name }).waitFor();
   assert.deepEqual(await page.locator(".legend li").allInnerTexts(), ["Seattle"]);
   await inspect(page, "phone-trend");
+});
+
+test("a period with no figure says why, the file has units, and a run is listed under its study", async () => {
+  const page = await researcher(stage);
+  await send(page, `every = "month"\nfrom = 2025-03-09\nruns = 2\n${QUESTION}`);
+  await see(page, "has had 2 runs");
+  await see(page, "There is no figure for Mar 1, 2025. The reason: it has no rows, since too few drivers");
+  const file = await download(page, "all periods as CSV");
+  const [march, april] = Papa.parse<Record<string, string>>(file.trimEnd(), { header: true }).data;
+  assert.match(`${march.period} ${march.no_figure}`, /^2025-03-01 .* too few drivers/);
+  assert.deepEqual([april["unit(median(hourly_pay))"], april.no_figure], ["cents_per_hour", ""]);
+  const job = await page.getByText(/^[0-9a-f]{64}$/).innerText();
+  await press(page, "Earlier questions");
+  await page
+    .locator("article", { hasText: april.job })
+    .getByText(`a run of standing study ${job.slice(0, 12)}`)
+    .waitFor();
+});
+
+test("a run that is under way or put off is told as that", () => {
+  const none = { runs: [], places: [], under_way: 0, next_period: null, next_run: null, is_put_off: false };
+  assert.match(prospect({ ...none, under_way: 1 }), /0 runs\. 1 more is under way\.$/);
+  assert.match(prospect({ ...none, next_run: "2025-04-10", is_put_off: true }), /0 runs\. The next is put off/);
+});
+
+test("a standing study's file that is sent again in a later week finds its series, which takes two presses to end", async () => {
+  const page = await researcher(stage);
+  const lastWeek = new Date(Date.now() - 7 * 86_400_000).toISOString().slice(0, 10);
+  const [job, other] = [page.getByText(/^[0-9a-f]{64}$/), QUESTION.replace("Pay", "Weekly")];
+  await send(page, `every = "week"\nsample = "1/8"\nfrom = ${lastWeek}\n${other}`);
+  await see(page, "It is a standing study");
+  const first = await job.innerText();
+  await send(page, `every = "week"\nsample = "1/8"\n${other}`);
+  await see(page, "You have asked this already");
+  assert.deepEqual([await job.innerText(), await page.getByText("What it costs").count()], [first, 0]);
+
+  await press(page, "Earlier questions");
+  const card = page.locator("article", { hasText: `Job ${first}` });
+  await card.getByRole("button", { name: "Cancel this question" }).click();
+  await card.getByText("This cannot be undone").waitFor();
+  await inspect(page, "cancelling-a-study");
+  const state = async () => (await stage.network.run("jobs")).find((it) => it.job === first).state;
+  assert.equal(await state(), "standing");
+  await card.getByRole("button", { name: "Yes, cancel it" }).click();
+  await card.getByText("No further run will begin").waitFor();
+  assert.equal(await state(), "cancelled");
 });

@@ -46,17 +46,8 @@ impl Export {
     pub async fn run(self, options: &Options) -> anyhow::Result<()> {
         let (home, output, job) = (options.home()?, options.output(), self.job);
         let client = home.client(&anonymous());
-        let fetching = async {
-            if client.ready().await.state.series(&job).is_some() {
-                return Some(Err(Refused::Stands));
-            }
-            let bytes = client.exhibit(job).await?;
-            let listed = client.jobs(1, |listed| listed.id == job).await.pop()?;
-            let refusal = client.refusal(&listed, None).await.filter(|why| !matches!(why, Refused::InPart(_)));
-            Some(refusal.map_or(Ok(bytes), Err))
-        };
         let awaited = "the job has not ended, no node can be reached, or its answer takes longer to work out";
-        let fetched = options.within(PATIENCE, awaited, fetching).await?;
+        let fetched = options.within(PATIENCE, awaited, client.exhibit(job)).await?;
         let bytes =
             fetched.ok_or_else(|| Failure::BadInput(format!("the log has no answer for {job}")))?.map_err(|why| {
                 match why {

@@ -57,8 +57,9 @@ pub(crate) async fn explain(
     let unvouched = (!state.roster().is_analyst(&analyst)).then_some(Rejection::UnknownAnalyst);
     let futile = Futile::check(client.network(), &current, job.plan()).err().map(|why| why.to_string());
     let [unpacking, restoring] = [unpacking, restoring].map(|it| it.seconds * pace.unwrap_or(1.0));
-    let since =
-        job.plan().first_day_saved().filter(|&day| day > job.plan().days().first).map(|day| date_of(day).to_string());
+    let since = job.plan().first_day_saved().filter(|&day| day > job.plan().days().first);
+    let (since, bound) =
+        since.and_then(|day| Some((date_of(day).to_string(), job.plan().how_to_begin_on(day)?))).unzip();
     output.record(&json!({
         "event": "explained",
         "plan": lines,
@@ -127,10 +128,11 @@ pub(crate) async fn explain(
             None => "on home links of 50 Mbit/s",
         },
     ));
-    if let Some(day) = since {
+    if let Some(mut bound) = bound {
+        bound[..1].make_ascii_uppercase();
         output.say(format!(
-            "A trip's date is secret, so it reads the earlier ones too. Add saved_at >= '{day}' to read and pay for only what was \
-             saved since. That leaves out no trip, unless one was saved before it began."
+            "A trip's date is secret, so it reads the earlier ones too. {bound}, to read and pay for only what was saved since. \
+             That leaves out no trip, unless one was saved before it began."
         ));
     }
     match futile {

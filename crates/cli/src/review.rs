@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use clap::Args;
-use ledgerline_client::Brief;
+use ledgerline_client::{Brief, Standing};
 use ledgerline_committee::SigningKey;
 use ledgerline_ledger::{Approval, Entry, JobId, Rejection, Signed, Stage};
 use serde_json::json;
@@ -92,18 +92,26 @@ pub(crate) async fn approve(
     output: Output,
 ) -> Result<String, Failure> {
     let client = &poster.client;
-    if !client.hear_of(job).await {
+    if !client.hear_of(job).await && !client.has_approval(job, group.public()).await {
         return Err(not_held(job));
     }
     // It would be admitted, and use up the drivers who are new, before its home refused it.
     if let Some(why) = client.briefs(&[job], 0).await.first().and_then(Brief::objection) {
         return Err(Failure::Refused(format!("the job cannot run, so nothing was signed: {why}")));
     }
-    poster.post(&Entry::Approval(Signed::new(client.network(), group, Approval(job)))).await?;
+    // A client that was away may have missed the block that took it, and the log may have a reason against it by now.
+    if let Err(refusal) = poster.post(&Entry::Approval(Signed::new(client.network(), group, Approval(job)))).await
+        && !client.has_approval(job, group.public()).await
+    {
+        return Err(refusal);
+    }
 
+    let standing = client.job(job).await.map(|it| it.standing);
     let (current, needed) = (client.replica().current(), client.network().parameters().reviewers as usize);
     let (jobs, groups) = (current.state.jobs(), current.state.roster().groups().members(client.network()));
-    if jobs.finished(&job).is_some_and(|it| it.version.is_none()) {
+    if matches!(standing, Some(Standing::Cancelled(None) | Standing::Aborted(None, _)))
+        && current.state.series(&job).is_none()
+    {
         return Err(Failure::Refused(format!("the job has ended without running; `ledgerline result {job}` says why")));
     }
     let held = jobs.get(&job).filter(|job| job.stage == Stage::Held);

@@ -213,6 +213,8 @@ features! {
         VoidAnnouncements,
         /// A run on a sample reads all that was saved until it, and the runs of one series use up nothing of each other's.
         LateRuns,
+        /// One standing study at a time has the whole pool, and a held study is refused once another has taken what it asks for.
+        RivalStudies,
         /// A job that waits for a rescue gives up its place.
         Deferrals,
         /// A handoff's progress is weighed by its batches' sizes.

@@ -180,6 +180,10 @@ pub enum Abort {
     MayHaveRun,
     #[error("it is a standing study, and has had its last run")]
     LastRun,
+    #[error(
+        "another revision or study was approved first, and has taken its turn, its sample or its periods; ask again"
+    )]
+    Overtaken,
 }
 
 /// What became of a job.

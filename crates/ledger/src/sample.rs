@@ -9,7 +9,7 @@ use ledgerline_committee::PublicKey;
 use ledgerline_query::Sample;
 
 use crate::archive::sample_hash;
-use crate::{Parameters, Position, Ranges, Version};
+use crate::{JobId, Parameters, Position, Ranges, Version};
 
 /// Everybody can tell which pseudonyms are in a sample, so it must not be a few.
 pub const FEWEST_IN_A_SAMPLE: usize = 100;
@@ -26,7 +26,7 @@ pub(crate) fn may_be_reserved(driver: &PublicKey) -> bool {
     sample_range(driver) < Sample::RESERVED
 }
 
-/// Why the log takes no study of some sample.
+/// Why the log takes no study of some sample, or no standing one without a sample.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]
 #[allow(missing_docs)]
 pub enum BadSample {
@@ -44,6 +44,11 @@ pub enum BadSample {
         "it could count no upload: none was saved on its days, or earlier samples or approved jobs have used them all up"
     )]
     UsedUp,
+    #[error(
+        "standing study {0} has the whole pool in some of its periods, and each would use up the other's uploads; give it a \
+         sample, begin it later, or put the questions of both in one study and cancel that one"
+    )]
+    PoolClaimed(JobId),
 }
 
 /// Since when drivers have been reserved.

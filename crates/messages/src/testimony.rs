@@ -37,6 +37,9 @@ pub enum Matter {
         /// What a study's file has at its top.
         #[serde(default, skip_serializing_if = "Heading::is_empty")]
         heading: Heading,
+        /// The version that it would name.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        version: Option<u64>,
     },
     /// The latest questions.
     Questions,

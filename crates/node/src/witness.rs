@@ -9,19 +9,19 @@ use std::time::Duration;
 use futures::FutureExt;
 use ledgerline_client::{
     Brief, Caveats, Earlier, Futile, Precedents, Refused, Weighed, explanation, framed, held_because, is_interim,
-    offered_version, spending, weigh,
+    named_version, offered_version, spending, weigh,
 };
 use ledgerline_committee::PublicKey;
 use ledgerline_gateway::Lanes;
 use ledgerline_intake::Intake;
 use ledgerline_ledger::{
-    Abort, Event, JobId, JobRequest, Outcome, Position, Record, Snapshot, Stage, Statement, Volumes,
+    Abort, Event, JobId, JobRequest, Outcome, Position, Record, Rejection, Snapshot, Stage, Statement, Volumes,
 };
 use ledgerline_messages::testimony::{Account, Matter, Selection, Testify, Testimony};
 use ledgerline_messages::wire;
 use ledgerline_node_core::Node;
 use ledgerline_query::budget::metered;
-use ledgerline_query::{Answer, Plan, Question, Refusal, StudyFile};
+use ledgerline_query::{Analysis, Answer, Plan, Question, Refusal, StudyFile};
 use ledgerline_seat::Seating;
 use ledgerline_sharing::Digest;
 use serde_json::{Value, json};
@@ -64,7 +64,9 @@ pub async fn testify(
     let _place = if asked.matter.takes_turns() { CALLERS.enter(gateway).await } else { None };
     let found = match asked.matter.clone() {
         Matter::Uploads { driver, from } => uploads::account(node, intake, seating, PublicKey(driver), from).await?,
-        Matter::Cost { question, heading } => cost(node.clone(), StudyFile { heading, study: question }).await,
+        Matter::Cost { question, heading, version } => {
+            cost(node.clone(), StudyFile { heading, study: question }, version.map(Position)).await
+        }
         Matter::Questions => questions(node, |_| true).await?,
         Matter::Search { text } => questions(node, |question| mentions(question, &text)).await?,
         Matter::Jobs(selection) => jobs(node, &selection).await?,
@@ -84,21 +86,27 @@ pub async fn testify(
     Some(Testimony { signature: node.keys().signing.sign(&account.digest(node.network())), account })
 }
 
-async fn cost(node: Arc<Node>, asked: StudyFile) -> Value {
-    // A page sends no study that is futile, so the uploads of a moment ago must be known.
-    let current = if asked.study.is_study() { node.follower().catch_up().await } else { node.replica().current() };
+async fn cost(node: Arc<Node>, asked: StudyFile, version: Option<Position>) -> Value {
+    // A page sends no study that is futile, so the uploads of a moment ago must be known. So must a version.
+    let must_be_fresh = asked.study.is_study() || version.is_some();
+    let current = if must_be_fresh { node.follower().catch_up().await } else { node.replica().current() };
     let describe = move || {
-        let (network, format) = (node.network(), node.replica().format(None));
+        let (network, jobs) = (node.network(), current.state.jobs());
         let question = framed(network, &current, asked)?;
-        Plan::proofread(format.schema(), &question)?;
+        let (named, format) = (named_version(&current.state, &question, version)?, node.replica().format(version));
+        Plan::proofread(node.replica().format(None).schema(), &question)?;
         let plan = Plan::to_run(format.schema(), &question, network.parameters().reviewers)?;
         let Weighed { weight, rounds, declaration } = weigh(network, format, &question)?;
         // Members must say the same, while uploads come in.
         let lines = explanation(network, &plan).into_iter().chain(spending(network, &current, &plan, false));
-        Ok::<_, Refusal>(json!({
-            "plan": Vec::from_iter(lines), "weight": weight, "rounds": rounds,
+        let futile = match version.is_some() && network.parameters().has_editions() && !declaration.is_standard() {
+            true => Some(Rejection::NotStandard.to_string()),
+            false => Futile::check(network, &current, &plan).err().map(|why| why.to_string()),
+        };
+        Ok::<_, Refused>(json!({
+            "plan": Vec::from_iter(lines), "weight": weight, "rounds": rounds, "futile": futile,
             "declaration": hex::encode(wire::encode(&declaration)), "frame": question.frame(),
-            "futile": Futile::check(network, &current, &plan).err().map(|why| why.to_string()),
+            "rows": named.map(|named| jobs.intake().read(declaration, named.extent).rows),
         }))
     };
     let turn = TURN.acquire().await;
@@ -166,6 +174,7 @@ async fn jobs(node: &Arc<Node>, selection: &Selection) -> Option<Value> {
         };
         let mut one = listed(job, analyst, request.made_ms, &request);
         (one["stage"], one["record"]) = (stage.into(), record.into());
+        one["needs_review"] = (!request.declaration.is_standard()).into();
         if let Some(finished) = jobs.finished(&job) {
             one["end"] = how_it_ended(&anywhere(node, finished.record).await?.event).into();
         }
@@ -265,7 +274,13 @@ async fn ending(node: &Arc<Node>, [asked, ended]: [u64; 2]) -> Option<Result<(Qu
     let finish = move || {
         let plan = Plan::new(&schema, &request.statement.question)?;
         let caveats = caveats.interim(is_interim(&request.statement)).answered(&current.state, &plan, end.position);
-        let answer = metered(FINISHING, || Ok::<_, Refusal>(caveats.finish(plan, outcome.answer)))??;
+        let finish = |plan| metered(FINISHING, || Ok::<_, Refusal>(caveats.finish(plan, outcome.answer.clone())))?;
+        let answer = match finish(plan.clone().with_covariance()) {
+            Err(Refused::Planned(Refusal::TooIntricate)) if !matches!(plan.analysis(), Analysis::Table(_)) => {
+                finish(plan)
+            }
+            finished => finished,
+        }?;
         Ok((request.statement.question, caveats, answer))
     };
     Some(blocking(move || (finish(), turn).0).await)

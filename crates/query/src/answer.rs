@@ -141,7 +141,7 @@ pub struct Fit {
     /// Their standard errors. `None` if no degree of freedom is left, or if rounding leaves one fewer than five digits.
     #[serde(serialize_with = "as_map")]
     pub se: Vec<(String, Option<f64>)>,
-    /// Their covariance, if it was [asked for](crate::Plan::in_full) and they are not too many.
+    /// Their covariance, if it was [asked for](crate::Plan::with_covariance) and they are not too many.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub cov: Option<Covariance>,
     /// The terms that are combinations of earlier ones.
@@ -177,9 +177,12 @@ pub struct Covariance {
 impl Covariance {
     /// More would take megabytes.
     pub(crate) const MOST_TERMS: usize = 200;
+    /// What an entry is charged, for being printed, signed and sent.
+    const STEPS_AN_ENTRY: usize = 2048;
 
     /// Given the standard errors, and the lower triangle of the covariance in any units. Only the correlations are taken from that.
     pub(crate) fn new(errors: &[(String, Option<f64>)], unscaled: &[Vec<f64>]) -> Self {
+        crate::budget::spend(Self::STEPS_AN_ENTRY * errors.len().pow(2));
         let entry = |a: usize, b: usize| {
             let product = errors[a].1? * errors[b].1?;
             let lengths = unscaled[a][a].sqrt() * unscaled[b][b].sqrt();

@@ -15,8 +15,8 @@ use crate::formula::Formula;
 use crate::lower::Counts;
 use crate::regression::Wording;
 use crate::{
-    Answer, Class, Days, Fit, Frame, Measure, Outputs, Question, Refusal, Regression, RegressionAudit, Rows, Schema,
-    SmallCities, Table, Unit,
+    Answer, Class, Days, Filter, Fit, Frame, Measure, Outputs, Question, Refusal, Regression, RegressionAudit, Rows,
+    Schema, SmallCities, Table, Unit, When,
 };
 use crate::{bind, check, disclosure, explain, lower, sql, unit};
 
@@ -50,6 +50,7 @@ pub struct Plan {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 struct Finishing {
     is_unchecked: bool,
+    has_covariance: bool,
     is_full: bool,
 }
 
@@ -105,12 +106,18 @@ impl Plan {
         self
     }
 
-    /// The same, but that a fit has its covariance, and a table the rows of its withheld cells. Those can cost as much again, which a
-    /// node that finishes answers for strangers cannot spare.
+    /// The same, but that a fit has its covariance. That can cost as much again.
+    #[must_use]
+    pub fn with_covariance(mut self) -> Self {
+        self.finishing.has_covariance = true;
+        self
+    }
+
+    /// Likewise, and a table has the rows of its withheld cells.
     #[must_use]
     pub fn in_full(mut self) -> Self {
         self.finishing.is_full = true;
-        self
+        self.with_covariance()
     }
 
     /// The analysis with its audit, unless it is a standard one. That has a budget of its own.
@@ -233,13 +240,32 @@ impl Plan {
 
     /// A day before which none of its trips can have been saved, if it bounds `started_at`. A local date may be ahead of the log's.
     pub fn first_day_saved(&self) -> Option<u32> {
-        let filter = match &self.analysis {
-            Analysis::Table(table) => table.subquery.as_ref().map_or(&table.filter, |subquery| &subquery.filter),
-            Analysis::Regression(regression) => &regression.filter,
-            Analysis::Study(study) => return study.plans.iter().map(Self::first_day_saved).min()?,
-        };
-        let day = lower::first_day(filter)?.pred_opt()?;
+        if let Analysis::Study(study) = &self.analysis {
+            return study.plans.iter().map(Self::first_day_saved).min()?;
+        }
+        let day = lower::first_day(self.filter()?)?.pred_opt()?;
         (day - chrono::NaiveDate::default()).num_days().try_into().ok()
+    }
+
+    /// What its analyst must write for it to read nothing that was saved before some day. `None` if its days are not theirs to choose.
+    pub fn how_to_begin_on(&self, day: u32) -> Option<String> {
+        let day = crate::date_of(day);
+        match (self.frame().map(|frame| frame.when), &self.analysis) {
+            _ if self.revision().is_some() => None,
+            (Some(When::Saved(_)), _) => Some(format!("give {day} as the first day of saved")),
+            (Some(_), _) => None,
+            (None, Analysis::Study(_)) => Some(format!("add saved_at >= '{day}' to each question's WHERE")),
+            (None, _) => Some(format!("add saved_at >= '{day}' to its WHERE")),
+        }
+    }
+
+    /// The trips that it takes, unless it is a study's.
+    fn filter(&self) -> Option<&Filter> {
+        match &self.analysis {
+            Analysis::Table(table) => Some(table.subquery.as_ref().map_or(&table.filter, |subquery| &subquery.filter)),
+            Analysis::Regression(regression) => Some(&regression.filter),
+            Analysis::Study(_) => None,
+        }
     }
 
     /// What there is to compute.
@@ -336,9 +362,9 @@ impl Plan {
         let (asked, kept) = first.as_ref().map_or((self, kept), |first| (first, Some(Kept::Filtered)));
         let (Analysis::Regression(whole), Some(kept), false) = (&asked.analysis, kept, self.finishing.is_unchecked)
         else {
-            return regression.finish(sums, None, self.finishing.is_full);
+            return regression.finish(sums, None, self.finishing.has_covariance);
         };
         let omission = Omission { schema: &self.schema, scope: &whole.filter, text: asked.wording.text(), kept };
-        stacker::grow(STACK, || regression.finish(sums, Some(&omission), self.finishing.is_full))
+        stacker::grow(STACK, || regression.finish(sums, Some(&omission), self.finishing.has_covariance))
     }
 }

@@ -133,7 +133,8 @@ fn an_added_city_voids_only_the_questions_whose_meaning_it_changes() {
         ("FROM trips GROUP BY city", true),
         ("FROM trips WHERE city = 'boise'", true),
         ("FROM trips WHERE city <> 'boise'", false),
-        ("FROM trips WHERE city IN ('akron', 'boise')", false),
+        ("FROM trips WHERE city IN ('akron', 'boise')", true),
+        ("FROM trips WHERE city IN ('akron', 'tulsa')", false),
         ("FILTER (WHERE city <> 'tulsa' OR distance_m = 123457) FROM trips", false),
     ] {
         let question = Question::Sql(format!("SELECT sum(tip_cents) {rest}"));
@@ -141,6 +142,38 @@ fn an_added_city_voids_only_the_questions_whose_meaning_it_changes() {
             let verdict = Plan::check_meaning(&schema(2), &schema(3), &asked);
             assert_eq!(verdict, holds.then_some(()).ok_or(Refusal::CityAdded), "{rest}");
             assert_eq!(Plan::check_meaning(&schema(3), &schema(3), &asked), Ok(()));
+        }
+    }
+}
+
+#[test]
+fn a_question_that_lists_its_cities_holds_however_many_it_lists_and_however_many_are_added() {
+    let cities = ["akron", "boise", "denver", "miami", "reno", "tulsa", "york"].map(String::from);
+    let schema = |count: usize| Schema::new(cities[..count].to_vec(), vec!["uber".into()]).unwrap();
+    for (known, listed) in (2..6).flat_map(|known| (1..=known).map(move |listed| (known, listed))) {
+        let list = format!("city IN ('{}')", cities[..listed].join("', '"));
+        let fit = |formula: &str| Question::Regression {
+            formula: formula.into(),
+            filter: Some(list.clone()),
+            errors: StandardErrors::Classical,
+        };
+        let holding = [
+            Question::Sql(format!("SELECT city, median(hourly_pay) FROM trips WHERE {list} GROUP BY city")),
+            Question::Sql(format!(
+                "SELECT median(n) FROM (SELECT count(*) AS n FROM trips WHERE {list} GROUP BY driver_id)"
+            )),
+            fit("hourly_pay ~ I(city = 'akron') * distance_m"),
+            fit("hourly_pay ~ distance_m + factor(city)"),
+        ];
+        // These read an added city's trips, so a list of all the cities would begin to tell trips apart.
+        let in_part = [
+            Question::Sql(format!("SELECT sum(tip_cents) FILTER (WHERE {list}), count(*) FROM trips")),
+            Question::Sql(format!("SELECT count(*) FROM trips WHERE {list} OR distance_m = 123457")),
+        ];
+        let all = holding.iter().map(|it| (it, true)).chain(in_part.iter().map(|it| (it, listed < known)));
+        for ((question, holds), added) in all.flat_map(|it| [(it, 1), (it, 2)]) {
+            let verdict = Plan::check_meaning(&schema(known), &schema(known + added), &study(question));
+            assert_eq!(verdict.is_ok(), holds, "{known} and {added}: {question:?}");
         }
     }
 }

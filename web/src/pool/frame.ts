@@ -42,3 +42,23 @@ export function encodeFrame({ ranges, saved, every, from, runs, series, started 
   if (every) return join(sample, u8(1), u8(EVERY.indexOf(every)), u32(day(from!)), u8(runs!));
   return saved && join(sample, u8(0), days(saved));
 }
+
+/** The first day of one of a standing study's periods, which count from 0. */
+export function periodOf({ every, from }: Frame, place: number): string {
+  const first = new Date(from!);
+  if (every === "week") first.setUTCDate(first.getUTCDate() + 7 * place);
+  else first.setUTCMonth(first.getUTCMonth() + place);
+  return first.toISOString().slice(0, 10);
+}
+
+/** The frame that a heading, which comes to `now` today, came to when some open job was asked, if that job has this heading. */
+export function asThen(heading: Heading, now: Frame, then: Frame): Frame {
+  const width = ({ ranges }: Frame) => ranges && ranges[1] - ranges[0];
+  const isUnderWay = now.every && then.every && then.from! <= now.from! && now.from! < periodOf(then, then.runs!);
+  return {
+    ...now,
+    ...(width(now) === width(then) && { ranges: then.ranges }),
+    ...(!heading.from && isUnderWay && { from: then.from }),
+    ...(!heading.saved && now.saved && now.saved[0] === then.saved?.[0] && { saved: then.saved }),
+  };
+}

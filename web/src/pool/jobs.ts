@@ -5,7 +5,7 @@ import { randomBytes } from "@noble/hashes/utils.js";
 import { type Bytes, hex, join, list, option, text, u8, u32, u64, unhex } from "../sharing/borsh.ts";
 import { digest } from "../sharing/digest.ts";
 import { publicKey, sign } from "../sharing/keys.ts";
-import { type Frame, type Heading, encodeFrame } from "./frame.ts";
+import { type Frame, type Heading, asThen, encodeFrame } from "./frame.ts";
 import { json } from "./gateways.ts";
 import type { Pool } from "./pool.ts";
 import { progressOf } from "./series.ts";
@@ -58,6 +58,8 @@ export interface Fit {
   /** The keys of `coef`, in the formula's order. */
   terms?: string[];
   se: Record<string, number | null>;
+  /** The coefficients' covariance, unless that is too much work for a member. */
+  cov?: { terms: string[]; rows: (number | null)[][] };
   aliased: string[];
   rounded: ("logarithms" | "means" | "residuals")[];
   /** How far each float can be from the true coefficient. */
@@ -120,9 +122,10 @@ export interface Listed {
   /** The earlier version that it was asked of, if any, and whether that was only for another job's interim answer. */
   named: number | null;
   interim: boolean;
-  /** A search gives neither of these. */
+  /** A search gives none of these. */
   stage?: Selection["stage"];
   record?: number;
+  needs_review?: boolean;
   /** How it finished. What it published may still make no answer, which only opening it shows. */
   end?: "ran" | "refused" | "cancelled";
 }
@@ -143,7 +146,7 @@ export interface Cost {
 }
 
 /** The first two classes are the standard ones: crates/ledger/src/review.rs. */
-export const needsReview = ({ declaration }: Cost) => !["00", "01"].includes(declaration);
+export const needsReview = ({ declaration }: { declaration: string }) => !["00", "01"].includes(declaration);
 
 export interface JobRequest {
   question: Logged;
@@ -189,12 +192,22 @@ export function encode(question: Logged): Bytes {
   return join(u8(1), text(formula), option(filter, text), u8(ERRORS.indexOf(errors)));
 }
 
-export const explain = (pool: Pool, watch: Watch, question: Logged, heading: Heading = {}) =>
+export const explain = (
+  pool: Pool,
+  watch: Watch,
+  question: Logged,
+  heading: Heading = {},
+  version: number | null = null,
+) =>
   pool.persist(watch, async (): Promise<Cost> => {
-    const matter = { about: "cost", question, ...(Object.keys(heading).length > 0 && { heading }) } as const;
-    const found = await pool.askAny<Omit<Cost, "rows"> | { refused: string }>(matter);
+    const given = { ...(Object.keys(heading).length > 0 && { heading }), ...(version !== null && { version }) };
+    type Found = (Omit<Cost, "rows"> & { rows: number | null }) | { refused: string };
+    const found = await pool.askAny<Found>({ about: "cost", question, ...given });
     if ("refused" in found) throw new Refusal(`This cannot be asked: ${found.refused}`);
-    return { ...found, rows: (await pool.bulletin()).partitions.reduce((sum, { rows }) => sum + rows, 0) };
+    return {
+      ...found,
+      rows: found.rows ?? (await pool.bulletin()).partitions.reduce((sum, { rows }) => sum + rows, 0),
+    };
   });
 
 /** Puts a question in the log, and returns its job once a committee has seen it there. */
@@ -269,14 +282,19 @@ export async function latestJobs(
   return { jobs: [...first.jobs, ...jobs], earlier };
 }
 
-/** An open job of the analyst's that asks just what a draft does, if perhaps of a sample's other ranges. */
-export async function alreadyOpen(pool: Pool, key: Bytes, { question, version }: Draft): Promise<string | undefined> {
-  const unplaced = (it: Logged): Logged =>
-    "study" in it && it.ranges ? { ...it, ranges: [0, it.ranges[1] - it.ranges[0]] } : it;
-  for (const stage of ["held", "waiting", "admitted", "standing"] as const) {
+/** An open job of the analyst's that asks what a draft does. One that needs no review must be yet to get its version. */
+export async function alreadyOpen(pool: Pool, key: Bytes, draft: Draft, heading: Heading = {}) {
+  const { question, version } = draft;
+  const isAlike = (other: Logged) =>
+    "study" in question && "study" in other
+      ? !other.again && isSame({ ...question, ...asThen(heading, question, other) }, other)
+      : isSame(question, other);
+  for (const stage of needsReview(draft)
+    ? (["held", "waiting", "admitted", "standing"] as const)
+    : (["waiting"] as const)) {
     const { jobs } = await latestJobs(pool, { analyst: hex(publicKey(key)), stage }, Infinity);
-    const same = jobs.find((it) => it.named === version && isSame(unplaced(it.question), unplaced(question)));
-    if (same) return same.job;
+    const same = jobs.find((it) => it.named === version && isAlike(it.question));
+    if (same) return same;
   }
 }
 

@@ -7,15 +7,19 @@ import { Trouble, type Watch } from "./trouble.ts";
 export interface Progress {
   /** The jobs of those that have ended, in order. */
   runs: string[];
+  /** The place of each one's period among all, from 0. */
+  places: number[];
   under_way: number;
   next_period: string | null;
   next_run: string | null;
+  is_put_off: boolean;
 }
 
-/** A run that has ended. One that was refused has no study. */
+/** A run that has ended. One that was refused has a reason, and no study. */
 export interface Run {
   job: string;
   found?: Job & { stage: "done"; answer: Study };
+  reason?: string;
 }
 
 /** The latest standing studies that have had a run. */
@@ -39,12 +43,12 @@ export async function fetchRuns(
   const byJob = new Map(known.map((run) => [run.job, run]));
   const soFar = () => jobs.flatMap((job) => byJob.get(job) ?? []);
   for (const job of jobs.filter((it) => !byJob.has(it)).reverse()) {
-    const found = await pool.persist(watch, async () => {
+    const run = await pool.persist(watch, async (): Promise<Run> => {
       const found = await pool.askAny<Job>({ about: "job", job });
       if (found.stage !== "done" && found.stage !== "refused") throw new Trouble("waiting");
-      return found.stage === "done" ? (found as Run["found"]) : undefined;
+      return found.stage === "done" ? { job, found: found as Run["found"] } : { job, reason: found.reason };
     });
-    byJob.set(job, { job, found });
+    byJob.set(job, run);
     report(soFar());
   }
   return soFar();

@@ -16,7 +16,7 @@ export interface Selection {
 
 export type Matter =
   | { about: "uploads"; driver: string; from: number }
-  | { about: "cost"; question: object; heading?: object }
+  | { about: "cost"; question: object; heading?: object; version?: number }
   | { about: "standing" }
   | ({ about: "jobs" } & Selection)
   | { about: "search"; text: string }

@@ -11,6 +11,7 @@ import { Arrival, Figures, Tabs, useTab } from "../ui/parts.tsx";
 import { wording } from "../ui/questions.tsx";
 import { start } from "../ui/shell.tsx";
 import { useStashed } from "../ui/stash.ts";
+import { Framing } from "../ui/study.tsx";
 import { whole } from "../ui/words.ts";
 import { Doing, useTerms, useWork } from "../ui/work.tsx";
 import { Earlier } from "./earlier.tsx";
@@ -47,6 +48,8 @@ interface Plan {
   cost: Cost;
   withoutLost: boolean;
   job?: string;
+  /** Whether that job was open already. The cost is then that of a second one. */
+  isRepeated?: boolean;
 }
 
 function draftOf({ question, version, cost: { weight, declaration }, withoutLost }: Plan): Draft {
@@ -72,7 +75,7 @@ function Asking({ pool, secret: key }: { pool: Pool; secret?: Bytes }) {
     setDoing("Planning it…");
     setCosted(undefined);
     if (run) setPlan(undefined);
-    const cost = await explain(pool, watch, written, heading);
+    const cost = await explain(pool, watch, written, heading, version);
     const question = { ...written, ...cost.frame };
     const planned = { question, version, withoutLost, cost };
     if (!run || !key) return setCosted(planned);
@@ -80,15 +83,16 @@ function Asking({ pool, secret: key }: { pool: Pool; secret?: Bytes }) {
     setPlan(planned);
     const draft = draftOf(planned);
     // Of two alike, the first to be approved would use up the other's drivers.
-    const open = needsReview(cost) ? await pool.persist(watch, () => alreadyOpen(pool, key, draft)) : undefined;
-    if (!open && cost.futile) throw new Refusal(`Nothing was sent, since ${cost.futile}.`);
-    setPlan({ ...planned, job: open ?? (await ask(pool, watch, key, draft)) });
+    const open = await pool.persist(watch, () => alreadyOpen(pool, key, draft, heading));
+    if (open) return setPlan({ ...planned, question: open.question, job: open.job, isRepeated: true });
+    if (cost.futile) throw new Refusal(`Nothing was sent, since ${cost.futile}.`);
+    setPlan({ ...planned, job: await ask(pool, watch, key, draft) });
   };
   const submit = (question: Logged, run: boolean, heading?: Heading) => {
     if (!typed.isValid) return;
     setIsStudy("study" in question);
-    // A mistake in the next question must not lose a job that reviewers may be reading.
-    const kept = plan?.job && needsReview(plan.cost) ? plan : undefined;
+    // A mistake in the next question must not lose a job that may still be open.
+    const kept = plan?.job ? plan : undefined;
     work.start((watch) =>
       pose(watch, question, run, typed.position, heading).catch((error) => {
         if (kept && !watch.signal.aborted) setPlan(kept);
@@ -135,10 +139,19 @@ function Asking({ pool, secret: key }: { pool: Pool; secret?: Bytes }) {
           <Arrival>The answer</Arrival>
           <code>{wording(plan.question)}</code>
           {plan.version !== null && <p class="faint">Asked of version {plan.version}.</p>}
+          {plan.isRepeated && (
+            <>
+              <p class="notice" role="status">
+                You have asked this already, so nothing was sent. This is that job.
+              </p>
+              {"study" in plan.question && <Framing {...plan.question} />}
+            </>
+          )}
           <Outcome
             pool={pool}
             job={plan.job}
             question={plan.question}
+            needsReview={needsReview(plan.cost)}
             onCancel={key && !work.busy ? giveUp : undefined}
             meanwhile={(state) =>
               lone && (
@@ -158,12 +171,12 @@ function Asking({ pool, secret: key }: { pool: Pool; secret?: Bytes }) {
           </p>
         </section>
       )}
-      {plan && !costed && <Costs {...plan} />}
+      {plan && !costed && !plan.isRepeated && <Costs {...plan} />}
     </>
   );
 }
 
-function Costs({ question, cost, job }: Plan) {
+function Costs({ question, version, cost, job }: Plan) {
   const figures: [string, string][] = [
     [whole(cost.rows), "rows, padding included"],
     [whole(cost.rounds), cost.rounds === 1 ? "pass over them" : "passes over them"],
@@ -173,6 +186,7 @@ function Costs({ question, cost, job }: Plan) {
     <section class="card" aria-live="polite">
       <h2>What it costs and publishes</h2>
       <code>{wording(question)}</code>
+      {version !== null && <p class="faint">On version {version}.</p>}
       <Figures figures={figures} />
       {cost.futile && !job && <p class="notice warn">It would be refused now, since {cost.futile}.</p>}
       <ul>

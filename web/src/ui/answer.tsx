@@ -90,14 +90,17 @@ function without(cells: Value[][], others: Value[][] = []) {
   return cells.filter((keys) => !texts.has(JSON.stringify(keys)));
 }
 
-/** The same with each column's unit, and a row for each withheld cell that was asked for. Its keys need not be columns, so they have one of their own. */
+/** Each column's unit, if it has one, under its title in a CSV. */
+export const unitsOf = ({ columns, units }: Rows): [string, Cell][] =>
+  units.flatMap((unit, column) => (unit ? [[`unit(${columns[column]})`, unit]] : []));
+
+/** The lines with those, and a row for each withheld cell that was asked for. Its keys need not be columns, so they have one of their own. */
 function inFull(answer: Rows): Lines {
   const [header, ...rows] = filed(answer);
-  const measured = [...answer.units.keys()].filter((column) => answer.units[column]);
-  const units = measured.map((column) => answer.units[column]);
+  const units = unitsOf(answer).map(([, unit]) => unit);
   const blank = header.map((_, column) => (answer.key_columns.includes(column) ? null : "withheld"));
   return [
-    [...header, ...measured.map((column) => `unit(${header[column]})`), "withheld_cell"],
+    [...header, ...unitsOf(answer).map(([title]) => title), "withheld_cell"],
     ...rows.map((row) => [...row, ...units, null]),
     ...without(answer.withheld, answer.withheld_unasked).map((keys) => [
       ...blank,

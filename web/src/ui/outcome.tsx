@@ -5,6 +5,7 @@ import { useState } from "preact/hooks";
 import { type Earlier, type Excluded, type Job, type Logged, type Rows, follow } from "../pool/jobs.ts";
 import type { Pool } from "../pool/pool.ts";
 import { Answer, LastPublished } from "./answer.tsx";
+import { Cancel, isDear } from "./cancel.tsx";
 import { t } from "./language.ts";
 import { Series } from "./series.tsx";
 import { Framing, StudyAnswers } from "./study.tsx";
@@ -109,6 +110,7 @@ export function Outcome({
   question,
   meanings,
   forDrivers,
+  needsReview,
   onCancel,
   meanwhile,
 }: {
@@ -118,6 +120,7 @@ export function Outcome({
   meanings?: Meanings;
   /** They are spared the reasons, which are advice to the analyst, and in English. */
   forDrivers?: boolean;
+  needsReview?: boolean;
   onCancel?(): void;
   /** What is shown until the job ends. */
   meanwhile?(state: Job): ComponentChildren;
@@ -131,7 +134,7 @@ export function Outcome({
       </Doing>
       {onCancel && state && work.busy && (
         <div class="row">
-          <button onClick={() => onCancel()}>Cancel this question</button>
+          <Cancel isDear={isDear(question, needsReview, state.stage)} onCancel={onCancel} />
         </div>
       )}
       {state && !["done", "refused", "unknown", "standing"].includes(state.stage) && meanwhile?.(state)}
@@ -142,7 +145,7 @@ export function Outcome({
         </p>
       )}
       {state?.stage === "standing" && "study" in question && (
-        <Series pool={pool} job={job} asked={question.study}>
+        <Series {...{ pool, job, question, forDrivers }}>
           {(run) => <Outcome key={run} {...{ pool, question, forDrivers }} job={run} />}
         </Series>
       )}

@@ -2,10 +2,12 @@
 
 import type { ComponentChildren } from "preact";
 import { useState } from "preact/hooks";
+import { routineAnalyst } from "../pool/interim.ts";
 import { type Listed, type Logged, latestJobs } from "../pool/jobs.ts";
 import type { Pool } from "../pool/pool.ts";
 import type { Selection } from "../pool/testimony.ts";
 import { kindOf } from "./answer.tsx";
+import { Cancel, isDear } from "./cancel.tsx";
 import { t } from "./language.ts";
 import { Outcome } from "./outcome.tsx";
 import { Framing } from "./study.tsx";
@@ -55,6 +57,15 @@ export function wording(question: Logged): string {
   return `${filter ? `${formula} where ${filter}` : formula} (${kindOf(errors)})`;
 }
 
+/** The network asks some questions itself, with a key that everybody knows. */
+function origin({ question, analyst, time_ms }: Listed): string {
+  if ("study" in question && question.series)
+    return t("{0}, as a run of standing study {1}", moment(time_ms), short(question.series));
+  return analyst === routineAnalyst()
+    ? t("{0}, as a routine question", moment(time_ms))
+    : t("{0}, by researcher {1}", moment(time_ms), short(analyst));
+}
+
 interface Showing {
   pool: Pool;
   listed: Listed;
@@ -71,7 +82,7 @@ export function Asked({ pool, listed, isOpen, forDrivers, onCancel }: Showing) {
     <article class="card">
       <div>
         <h2>{title(question)}</h2>
-        <p class="faint">{t("{0}, by researcher {1}", moment(listed.time_ms), short(listed.analyst))}</p>
+        <p class="faint">{origin(listed)}</p>
         {"study" in question && <Framing {...question} />}
         {listed.named !== null && (
           <p class="faint">
@@ -89,7 +100,9 @@ export function Asked({ pool, listed, isOpen, forDrivers, onCancel }: Showing) {
           </p>
         </>
       )}
-      {onCancel && stage !== "finished" && <button onClick={onCancel}>Cancel this question</button>}
+      {onCancel && stage !== "finished" && (
+        <Cancel isDear={isDear(question, listed.needs_review, stage)} onCancel={onCancel} />
+      )}
       <details open={open} onToggle={(event) => setOpen(event.currentTarget.open)}>
         <summary>{t("What it found")}</summary>
         <div class="stack">

@@ -2,11 +2,12 @@
 
 import type { ComponentChildren } from "preact";
 import { useState } from "preact/hooks";
+import { type Frame, periodOf } from "../pool/frame.ts";
 import type { Errors, Fit, NamedQuestion, Rows } from "../pool/jobs.ts";
 import type { Pool } from "../pool/pool.ts";
 import { type Progress, type Run, fetchRuns, progressOf } from "../pool/series.ts";
 import { sleep } from "../pool/trouble.ts";
-import { figuresOf, isNumeric, levelsOf, linesOf, shown } from "./answer.tsx";
+import { figuresOf, isNumeric, levelsOf, linesOf, shown, unitsOf } from "./answer.tsx";
 import { type Cell, csv } from "./csv.ts";
 import { t } from "./language.ts";
 import { type Line, Lines, MOST_LINES } from "./lines.tsx";
@@ -21,33 +22,38 @@ const [SOON_MS, SELDOM_MS] = [3000, 60_000];
 interface Props {
   pool: Pool;
   job: string;
-  asked: NamedQuestion[];
+  question: Frame & { study: NamedQuestion[] };
+  /** They are spared the reasons, which are in English. */
+  forDrivers?: boolean;
   /** Shows one run, as any other job. */
   children(job: string): ComponentChildren;
 }
 
-export function Series({ pool, job, asked, children: show }: Props) {
-  const [[runs, setRuns], [chosen, setChosen]] = [useState<Run[]>([]), useState("")];
+/** With the first day of its period. */
+type Dated = Run & { period: string };
+
+export function Series({ pool, job, question: asked, forDrivers, children: show }: Props) {
+  const [[runs, setRuns], [chosen, setChosen]] = [useState<Dated[]>([]), useState("")];
   const [progress, setProgress] = useState<Progress>();
   const [, work] = useLoaded(async (watch) => {
     for (let known: Run[] = []; ;) {
       const now = await pool.persist(watch, () => progressOf(pool, job));
-      known = await fetchRuns(pool, watch, now.runs, setRuns, known);
+      const dated = (run: Run) => ({ ...run, period: periodOf(asked, now.places[now.runs.indexOf(run.job)]) });
+      known = await fetchRuns(pool, watch, now.runs, (runs) => setRuns(runs.map(dated)), known);
       setProgress(now);
       if (now.under_way === 0 && !now.next_run) return;
       const isNear = now.under_way > 0 || Date.parse(now.next_run!) <= Date.now();
       await sleep(isNear ? SOON_MS : SELDOM_MS, watch.signal);
     }
   }, job);
-  const options = runs.map(({ job, found }) => [job, found ? date(found.period!) : t("One that has no answer")]);
+  const options = runs.map(({ job, period }) => [job, date(period)]);
   return (
     <>
       <Doing work={work}>{!progress && t("Fetching its runs…")}</Doing>
-      {runs.length > 0 && asked.map((question, at) => <Trend {...{ job, question, at, runs }} />)}
+      {runs.length > 0 && asked.study.map((question, at) => <Trend {...{ job, question, at, runs, forDrivers }} />)}
       {progress && (
         <p class="faint" role="status">
-          {t("It is a standing study, and has had {0} {0|run|runs}.", progress.runs.length)}{" "}
-          {progress.next_run ? t("The next is due on {0}.", date(progress.next_run)) : t("No further run will begin.")}
+          {prospect(progress)}
         </p>
       )}
       {runs.length > 0 && (
@@ -61,6 +67,25 @@ export function Series({ pool, job, asked, children: show }: Props) {
       {chosen && show(chosen)}
     </>
   );
+}
+
+export function prospect({ runs, under_way, next_run, is_put_off }: Progress): string {
+  const toCome = [
+    under_way > 0 && t("{0} more {0|is|are} under way.", under_way),
+    next_run && !is_put_off && t("The next is due on {0}.", date(next_run)),
+    is_put_off && t("The next is put off for up to a day, in case the network's clocks are wrong."),
+  ].filter(Boolean);
+  const past = t("It is a standing study, and has had {0} {0|run|runs}.", runs.length);
+  return [past, ...(toCome.length > 0 ? toCome : [t("No further run will begin.")])].join(" ");
+}
+
+/** Why a run has no figure for one question, if it has none. */
+function gapIn({ found, reason }: Run, at: number): string | undefined {
+  const answer = found?.answer.questions[at];
+  if (!answer || "refused" in answer) return answer?.refused ?? reason;
+  if (!("rows" in answer) || answer.rows.length > 0) return undefined;
+  const isWithheld = answer.withheld.length > (answer.withheld_unasked?.length ?? 0);
+  return isWithheld ? "it has no rows, since too few drivers count in its cells" : "it has no rows";
 }
 
 /** One question's answer in one run, if it has one. */
@@ -90,7 +115,16 @@ function basesOf(answers: (Rows | Fit | undefined)[]): (number | undefined)[] {
   return keys.map((key) => (key ? known.indexOf(key) + 1 : undefined));
 }
 
-function Trend({ job, question, at, runs }: { job: string; question: NamedQuestion; at: number; runs: Run[] }) {
+interface Following {
+  job: string;
+  question: NamedQuestion;
+  /** Its place in the study. */
+  at: number;
+  runs: Dated[];
+  forDrivers?: boolean;
+}
+
+function Trend({ job, question, at, runs, forDrivers }: Following) {
   const [{ name }, errors] = [question, "regression" in question ? question.regression.errors : "classical"] as const;
   const answers = runs.map((run) => answerIn(run, at));
   const table = answers.find((it): it is Rows => !!it && "rows" in it);
@@ -105,6 +139,8 @@ function Trend({ job, question, at, runs }: { job: string; question: NamedQuesti
     const before = bases.slice(0, at).findLast(Boolean);
     return basis && before && basis !== before ? [at] : [];
   });
+  const gaps = runs.map((run) => gapIn(run, at));
+  const periodsWith = (gap: string) => runs.flatMap((run, at) => (gaps[at] === gap ? date(run.period) : []));
   // Coefficients have different units.
   const together = table ? MOST_LINES : 1;
   const drawn = names.includes(only) ? [only] : table ? names.slice(0, together) : names.slice(-1);
@@ -131,16 +167,24 @@ function Trend({ job, question, at, runs }: { job: string; question: NamedQuesti
       {names.length === 0 && <p class="notice">{t("No run has shown a figure yet.")}</p>}
       <Lines
         label={t("A line chart: {0}. The file and each period's table have the same numbers.", name)}
-        periods={runs.map(({ found }) => (found ? date(found.period!) : ""))}
+        periods={runs.map(({ period }) => date(period))}
         lines={drawn.map(line)}
         breaks={breaks}
         format={(value) => (table ? shown(table, value, column) : digits(value))}
       />
+      {[...new Set(gaps)].map(
+        (gap) =>
+          gap && (
+            <p class="faint">
+              {t("There is no figure for {0}.", periodsWith(gap).join("; "))} {!forDrivers && `The reason: ${gap}.`}
+            </p>
+          ),
+      )}
       {breaks.length > 0 && (
         <p class="notice">
           {t(
             "The fit's cells, terms or reference levels change on {0}. Do not compare coefficients across a change.",
-            breaks.map((at) => date(runs[at].found!.period!)).join("; "),
+            breaks.map((at) => date(runs[at].period)).join("; "),
           )}
         </p>
       )}
@@ -155,17 +199,19 @@ function Trend({ job, question, at, runs }: { job: string; question: NamedQuesti
   );
 }
 
-function filed(runs: Run[], at: number, errors: Errors): string {
-  let [header, all]: [string[], Cell[][]] = [[], []];
-  const bases = basesOf(runs.map((run) => answerIn(run, at)));
-  for (const [index, run] of runs.entries()) {
-    const answer = answerIn(run, at);
-    if (!answer) continue;
-    const basis = "coef" in answer ? { basis: bases[index]!, references: levelsOf(answer).join("; ") } : {};
-    const [[own, ...rows], { period, sample, answer: study }] = [linesOf(answer, errors), run.found!];
-    header = ["period", ...own, "job", "sample", "held_out", ...Object.keys(basis)];
-    const about = [run.job, sample ? `${sample} of the drivers` : null, study.held_out, ...Object.values(basis)];
-    all = all.concat(rows.map((row) => [period!, ...row, ...about]));
-  }
-  return csv(header, all);
+/** A period with no figure has one line, which says why. */
+function filed(runs: Dated[], at: number, errors: Errors): string {
+  const answers = runs.map((run) => answerIn(run, at));
+  const [first, bases] = [answers.find(Boolean)!, basesOf(answers)];
+  const [[own], units] = [linesOf(first, errors), "rows" in first ? unitsOf(first) : []];
+  const lines = runs.flatMap((run, index): Cell[][] => {
+    const [answer, gap, { period, job, found }] = [answers[index], gapIn(run, at), run];
+    const rows = gap ? [own.map(() => null)] : linesOf(answer!, errors).slice(1);
+    const about = [job, found?.sample ? `${found.sample} of the drivers` : null, found?.answer.held_out ?? null];
+    const basis = answer && "coef" in answer ? [bases[index]!, levelsOf(answer).join("; ")] : [null, null];
+    const marks = [...units.map(([, unit]) => unit), ...about, gap ?? null, ...("coef" in first ? basis : [])];
+    return rows.map((row) => [period, ...row, ...marks]);
+  });
+  const titles = [...units.map(([title]) => title), "job", "sample", "held_out", "no_figure"];
+  return csv(["period", ...own, ...titles, ...("coef" in first ? ["basis", "references"] : [])], lines);
 }

@@ -9,7 +9,7 @@ import { type Stage, researcher } from "./stage.ts";
 
 const FIELDS =
   "job version since interim excluded held_out columns key_columns rows withheld withheld_values n coef se " +
-  "types units audited r2 aliased rounded coef_bound se_bound cells absent references";
+  "types units audited r2 aliased rounded coef_bound se_bound cells absent references cov";
 const CAVEATS = {
   few: /too few drivers(:| have)/,
   old: /too few new drivers(:| have)/,

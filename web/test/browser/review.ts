@@ -116,12 +116,30 @@ export function review(stage: Stage) {
     await press(asking, "Run it");
     await see(asking, "Waiting until 9 more drivers have added trips");
     await inspect(asking, "desktop-waiting");
+
+    // Neither a mistake after it nor running it again loses it, or makes another job.
+    const field = asking.getByLabel("Your question");
+    const waiting = await field.inputValue();
+    await field.fill("SELECT sum(nothing) FROM trips");
+    await press(asking, "Run it");
+    await see(asking, "This cannot be asked");
+    await see(asking, "Waiting until 9 more drivers have added trips");
+    await field.fill(waiting);
+    await press(asking, "Run it");
+    await see(asking, "You have asked this already");
     await asking.route("**/v1/cancellations", (route) => route.fulfill({ json: {} }), { times: 1 });
     await press(asking, "Cancel this question");
     await see(asking, "its analyst cancelled it");
     assert.deepEqual(await states(), ["cancelled", "done", "cancelled", "done"]);
 
+    await asking.getByLabel("Version").fill("1");
+    await press(asking, "See its cost first");
+    await see(asking, "is not the version of an earlier job");
     await asking.getByLabel("Version").fill(String(version));
+    await press(asking, "See its cost first");
+    const [{ padded_rows }] = await network.run("query", waiting, "--explain", "--version", String(version));
+    await see(asking, `On version ${version}.`);
+    await see(asking, padded_rows.toLocaleString("en-US"));
     await press(asking, "Run it");
     await see(asking, `Answered on every trip saved up to position ${version}`);
   });

@@ -16,6 +16,7 @@ def described(answer: ledgerline.Table | ledgerline.Fit) -> dict[str, Any]:
         names += ["aliased", "rounded"]
         own = {"n": answer.nobs, "coef": answer.params, "se": answer.bse, "r2": answer.rsquared}
         own |= {"coef_bound": answer.bounds, "se_bound": answer.bse_bounds, "cells": answer.cells or None}
+        own["cov"] = answer._covariance
     return {name: getattr(answer, name) for name in names} | own
 
 

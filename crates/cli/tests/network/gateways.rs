@@ -57,7 +57,11 @@ async fn a_long_matter_is_neither_relayed_nor_heard() {
     let gateways = Gateways::up();
     let search = |bytes| Matter::Search { text: "x".repeat(bytes) };
     // JSON spells each of these in six bytes.
-    let cost = |bytes| Matter::Cost { heading: Default::default(), question: Question::Sql("\u{1}".repeat(bytes)) };
+    let cost = |bytes| Matter::Cost {
+        heading: Default::default(),
+        version: None,
+        question: Question::Sql("\u{1}".repeat(bytes)),
+    };
     let client =
         Client::start(gateways.network.home().network().clone(), &SigningKey::new(&Seed::fresh()), None, vec![]);
     in_time("a client is ready", client.ready()).await;
@@ -86,6 +90,7 @@ async fn overtake_a_flood(gateways: &Gateways, callers: u8, gateway: usize) {
     let tests = Vec::from_iter((2..100).map(|divisor| format!("distance_m % {divisor} = 1"))).join(" OR ");
     let costly = Matter::Cost {
         heading: Default::default(),
+        version: None,
         question: Question::Sql(format!("SELECT count(*) FROM trips WHERE {tests}")),
     };
     let (ended, pause) = (Cell::new(0), || tokio::time::sleep(Duration::from_millis(20)));

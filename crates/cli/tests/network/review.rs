@@ -50,7 +50,7 @@ impl Asking {
     }
 
     #[track_caller]
-    fn reason(&mut self, event: &str) -> String {
+    pub fn reason(&mut self, event: &str) -> String {
         self.next(event)["reason"].as_str().unwrap().into()
     }
 
@@ -75,14 +75,14 @@ impl Drop for Asking {
 }
 
 impl Cooperative {
-    fn reviewed() -> Self {
+    pub fn reviewed() -> Self {
         let network = Self::up("--nodes 4 --committee 4 --reviewers 2");
         network.load(&network.waited(0..40, 12, "uber")).ok();
         network
     }
 
     /// Each of some drivers' trips, all after a wait of 100 s.
-    fn waited(&self, drivers: Range<u32>, trips: u32, platform: &str) -> Vec<Row> {
+    pub fn waited(&self, drivers: Range<u32>, trips: u32, platform: &str) -> Vec<Row> {
         let like =
             Trip { platform: platform.into(), wait_s: 100, duration_s: 600, ..self.synthesize(1, 1).remove(0).1 };
         let trip = |driver: u32, distance_m| (driver.to_string(), Trip { distance_m, ..like.clone() });

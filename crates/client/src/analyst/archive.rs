@@ -6,7 +6,7 @@ use std::time::Duration;
 use ledgerline_engine::Job;
 use ledgerline_ledger::archive::Reading;
 use ledgerline_ledger::{Partition, Snapshot, State, Version};
-use ledgerline_query::{Days, Plan, Sample, date_of};
+use ledgerline_query::{Days, Plan, Sample};
 
 /// The archived rows that a job reads.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -24,8 +24,8 @@ pub struct ArchiveRead {
 pub struct TooMuchArchive {
     /// In one partition.
     pub rows: u64,
-    /// The longest bound on `saved_at` that would fit, or one that fits and leaves out none of its trips.
-    pub days: Days,
+    /// How to write the longest bound on its days that would fit, or one that fits and leaves out none of its trips, if it can have any.
+    pub bound: Option<String>,
     /// Whether it is the latter.
     pub changes_nothing: bool,
     /// The largest sample that would fit, as one in so many drivers, if there is any.
@@ -99,7 +99,9 @@ impl TooMuchArchive {
         let ranges =
             (u64::from(sampled) * Reading::MOST_ROWS / widest(plan.days()).max(1)).min(Sample::RESERVED.into());
         let one_in = ranges.checked_ilog2().map(|twos| u32::from(Sample::RANGES) >> twos);
-        Self { rows, days: since(own.unwrap_or(first)), changes_nothing: own.is_some(), one_in }
+        let (bound, one_in) =
+            (plan.how_to_begin_on(since(own.unwrap_or(first)).first), one_in.filter(|_| plan.revision().is_none()));
+        Self { rows, changes_nothing: own.is_some() && bound.is_some(), bound, one_in }
     }
 }
 
@@ -108,14 +110,15 @@ impl fmt::Display for TooMuchArchive {
         let [rows, most] = [self.rows, Reading::MOST_ROWS].map(|rows| rows.div_ceil(100_000) as f64 / 10.0);
         write!(
             f,
-            "it would read about {rows} million archived rows of one partition, and a job may read {most} million; "
+            "it would read about {rows} million archived rows of one partition, and a job may read {most} million"
         )?;
-        write!(f, "add saved_at >= '{}' to its WHERE", date_of(self.days.first))?;
+        self.bound.iter().try_for_each(|bound| write!(f, "; {bound}"))?;
         if self.changes_nothing {
             return f.write_str(", which leaves out no trip that its bound on started_at takes");
         }
+        let joint = if self.bound.is_some() { ", or" } else { ";" };
         self.one_in.map_or(Ok(()), |it| {
-            write!(f, ", or ask it in a study with sample = \"1/{it}\", if the pool reserves drivers")
+            write!(f, "{joint} ask it in a study with sample = \"1/{it}\", if the pool reserves drivers")
         })
     }
 }

@@ -189,8 +189,18 @@ fn canonical(network: &Arc<Network>, log: Update) -> Result<(Update, Arc<Snapsho
 }
 
 impl Client {
-    /// The file for a job, once it has ended. `None` if the log has no outcome for it.
-    pub async fn exhibit(&self, job: JobId) -> Option<Vec<u8>> {
+    /// The file for a job, once it has ended, or why that would show no answer. `None` if the log has no outcome for it.
+    pub async fn exhibit(&self, job: JobId) -> Option<Result<Vec<u8>, Refused>> {
+        if self.ready().await.state.series(&job).is_some() {
+            return Some(Err(Refused::Stands));
+        }
+        let bytes = self.proof_of_outcome(job).await?;
+        let listed = self.jobs(1, |listed| listed.id == job).await.pop()?;
+        let refusal = self.refusal(&listed, None).await.filter(|why| !matches!(why, Refused::InPart(_)));
+        Some(refusal.map_or(Ok(bytes), Err))
+    }
+
+    async fn proof_of_outcome(&self, job: JobId) -> Option<Vec<u8>> {
         self.hear_of(job).await;
         self.replica().until(|current| current.state.jobs().get(&job).is_none().then_some(())).await;
         let [asked, answered] = self.records_of(job).await?;

@@ -1,11 +1,12 @@
 //! Why a job is held, for about how long, and what its analyst can do meanwhile.
 
+use std::mem::{Discriminant, discriminant};
 use std::sync::Arc;
 
 use ledgerline_ledger::{Declaration, Job, JobId, Network, Position, Snapshot, Stage, State, Wait};
-use ledgerline_query::{Class, Plan, Review};
+use ledgerline_query::{Class, Plan, Refusal, Review};
 
-use crate::{Client, Replica, blocking};
+use crate::{Client, Futile, Replica, blocking};
 
 /// A pool to which nobody has contributed for this long, and for the time between two editions, may have stopped growing.
 const QUIET_MS: u64 = 60_000;
@@ -13,16 +14,26 @@ const QUIET_MS: u64 = 60_000;
 /// What a job is held for. Its analyst is told again whenever this changes.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Hold {
-    Review,
-    Drivers { is_quiet: bool },
+    /// It may have become futile, and an added city may change its meaning.
+    Review {
+        futile: Option<Discriminant<Futile>>,
+        cities: usize,
+    },
+    Drivers {
+        is_quiet: bool,
+    },
     Time,
 }
 
-fn hold(network: &Network, current: &Snapshot, job: &Job) -> Option<(Hold, Option<Wait>)> {
+fn hold(network: &Network, current: &Snapshot, job: &Job, plan: Option<&Plan>) -> Option<(Hold, Option<Wait>)> {
     let (parameters, now_ms) = (network.parameters(), current.tip.moment.time_ms);
     let wait = current.state.jobs().wait(job, parameters, now_ms);
     let hold = match wait {
-        None => (job.stage == Stage::Held).then_some(Hold::Review)?,
+        None if job.stage != Stage::Held => return None,
+        None => Hold::Review {
+            futile: plan.and_then(|plan| Futile::check(network, current, plan).err()).as_ref().map(discriminant),
+            cities: current.state.cities().count(network, current.state.position()),
+        },
         Some(Wait { lacking: 0, .. }) => Hold::Time,
         Some(Wait { contributed_ms, .. }) => {
             Hold::Drivers { is_quiet: now_ms.saturating_sub(contributed_ms) >= QUIET_MS.max(parameters.edition_ms) }
@@ -41,7 +52,9 @@ pub fn offered_version(network: &Network, state: &State, job: &Job) -> Option<Po
 /// Why a job is held, if it is, and what would end that.
 pub async fn held_because(replica: &Replica, current: &Snapshot, job: &Job) -> Option<String> {
     let (network, now_ms) = (replica.network(), current.tip.moment.time_ms);
-    let (hold, Some(wait)) = hold(network, current, job)? else { return Some(for_review(replica, job).await) };
+    let (hold, Some(wait)) = hold(network, current, job, None)? else {
+        return Some(for_review(replica, current, job).await);
+    };
     let what = match job.request.declaration {
         _ if !network.parameters().has_editions() => "a new version",
         Declaration::Review | Declaration::ReviewSince(_) | Declaration::ReviewOf(..) => "an edition of its own",
@@ -70,12 +83,25 @@ pub async fn held_because(replica: &Replica, current: &Snapshot, job: &Job) -> O
     Some(reason)
 }
 
-async fn for_review(replica: &Replica, job: &Job) -> String {
+/// A held job's plan, unless it no longer means what it did.
+async fn plan_of(replica: &Replica, job: &Job) -> Result<Plan, Refusal> {
+    let as_asked = replica.current().state.cities().schema(replica.network(), job.reviewed_at());
     let (format, question) = (replica.format(job.request.version), job.request.question.clone());
-    let why = match blocking(move || Plan::new(format.schema(), &question).map(|plan| plan.class().clone())).await {
+    blocking(move || {
+        Plan::check_meaning(&as_asked, format.schema(), &question)?;
+        Plan::new(format.schema(), &question)
+    })
+    .await
+}
+
+async fn for_review(replica: &Replica, current: &Snapshot, job: &Job) -> String {
+    let plan = plan_of(replica, job).await.map_err(|why| why.to_string());
+    let check =
+        |plan: Plan| Futile::check(replica.network(), current, &plan).map(|()| plan).map_err(|why| why.to_string());
+    let why = match plan.and_then(check).as_ref().map(Plan::class) {
         Ok(Class::Review(Review { reason, rewording })) => format!("{reason}; for a standard question, {rewording}"),
         Ok(Class::Rates | Class::Sums(_)) => "its request says so".into(),
-        Err(refusal) => format!("it cannot be planned ({refusal})"),
+        Err(objection) => return format!("no group can approve it now, since {objection}"),
     };
     format!("it needs the approval of {} member groups, because {why}", replica.network().parameters().reviewers)
 }
@@ -92,11 +118,15 @@ fn roughly(ms: u64) -> String {
 impl Client {
     /// Tells why a job is held, and again whenever that changes. It never ends.
     pub async fn report_holds(&self, job: JobId, mut report: impl FnMut(String)) -> std::convert::Infallible {
-        let mut told = None;
+        let held = self.replica().until(|now| now.state.jobs().get(&job).cloned()).await;
+        let may_be_futile = held.stage == Stage::Held && held.request.question.is_study();
+        let plan = if may_be_futile { plan_of(self.replica(), &held).await.ok() } else { None };
+        let (mut told, mut last_reason) = (None, None);
         loop {
             let changed = |current: &Arc<Snapshot>| {
                 let open = current.state.jobs().get(&job)?;
-                let (hold, _) = hold(self.network(), current, open).filter(|&(hold, _)| Some(hold) != told)?;
+                let (hold, _) =
+                    hold(self.network(), current, open, plan.as_ref()).filter(|&(hold, _)| Some(hold) != told)?;
                 Some((current.clone(), open.clone(), hold))
             };
             let (current, open, hold) = self.replica().until(changed).await;
@@ -104,8 +134,8 @@ impl Client {
             if told.is_none() && !self.secure(current.state.position()).await {
                 continue;
             }
-            reason.into_iter().for_each(&mut report);
-            told = Some(hold);
+            reason.iter().filter(|_| reason != last_reason).cloned().for_each(&mut report);
+            (told, last_reason) = (Some(hold), reason);
         }
     }
 }

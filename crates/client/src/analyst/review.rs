@@ -2,7 +2,10 @@
 
 use std::collections::{BTreeSet, HashSet};
 
-use ledgerline_ledger::{self as ledger, Answer, Declaration, Event, JobId, JobRequest, Network, Snapshot, Stage};
+use ledgerline_committee::PublicKey;
+use ledgerline_ledger::{
+    self as ledger, Answer, Approval, Declaration, Event, JobId, JobRequest, Network, Snapshot, Stage,
+};
 use ledgerline_query::{Analysis, Class, Plan, Question, Schema};
 use serde::Serialize;
 
@@ -213,6 +216,19 @@ fn difference(own: &str, other: &str) -> String {
 }
 
 impl Client {
+    /// Whether the public history has a group's signature for a job. The state forgets that soon after the job's end.
+    pub async fn has_approval(&self, job: JobId, group: PublicKey) -> bool {
+        let mut records = Backwards::new(self.follower(), &self.replica().current().state);
+        while let Some((_, record)) = records.next().await {
+            match record.event {
+                Event::Approved(it) if (it.statement, it.signer) == (Approval(job), group) => return true,
+                Event::Asked(request) if request.id(self.network()) == job => break,
+                _ => {}
+            }
+        }
+        false
+    }
+
     /// The briefs of those of some jobs that are held. Each is compared with the latest `searched` questions.
     pub async fn briefs(&self, jobs: &[JobId], searched: usize) -> Vec<Brief> {
         let current = self.replica().current();

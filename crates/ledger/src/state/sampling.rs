@@ -41,9 +41,9 @@ impl State {
         }
     }
 
-    /// Checks that a study's sample, if it has one, could be admitted now.
+    /// Checks that a study could now have its sample, or else the whole pool.
     pub fn check_sample(&self, network: &Network, now: Moment, frame: Frame) -> Result<(), BadSample> {
-        let Some(sample) = frame.sample else { return Ok(()) };
+        let Some(sample) = frame.sample else { return self.check_whole_pool(network, frame) };
         let (drivers, stands) = (self.fourth.samples.drivers_in(sample), frame.schedule().is_some());
         let reach = if self.has(Feature::LateRuns) { frame.reach_from(today(now)) } else { frame.reach() };
         if !self.reserves_drivers(network) {
@@ -61,12 +61,23 @@ impl State {
         }
     }
 
+    /// Each run on the whole pool uses up all uploads before it, so a second series of the same days would find none.
+    fn check_whole_pool(&self, network: &Network, frame: Frame) -> Result<(), BadSample> {
+        let is_scarce = self.has(Feature::RivalStudies) && network.parameters().has_editions();
+        let Some(schedule) = frame.schedule().filter(|_| is_scarce) else { return Ok(()) };
+        let is_asked = |period: Days| schedule.periods().any(|own| own.meets(period));
+        let rival = self.standing().find(|(_, other, series)| {
+            other.sample.is_none() && other.schedule().is_some_and(|its| series.to_come(its).any(is_asked))
+        });
+        rival.map_or(Ok(()), |(job, ..)| Err(BadSample::PoolClaimed(job.id)))
+    }
+
     /// What all drivers saved on some days; and for each reserved range, how much of that was saved at times whose uploads a sample
     /// could still count there. The range has about a 128th of it.
     pub fn unspent(&self, days: Days) -> (Extent, [Extent; Sample::RESERVED as usize]) {
         let (all, intake) = (self.positions_on(days, self.next()), self.jobs.intake());
         let own = |range: usize| {
-            let held = self.held_at(self.next()).filter(|held| held.sample.ranges().contains(&(range as u8)));
+            let held = self.held_at(Position(u64::MAX)).filter(|held| held.sample.ranges().contains(&(range as u8)));
             let free = held.fold(all.clone(), |free, held| free.without(&held.saved));
             intake.within(&free, self.jobs.reserve.spent.extent)
         };

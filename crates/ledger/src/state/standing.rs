@@ -63,7 +63,7 @@ impl State {
         Signed { signer, statement: request, .. }: &Signed<JobRequest>,
     ) -> Result<bool, Rejection> {
         let Some(frame) = request.question.frame() else { return Ok(false) };
-        if frame.series().is_some() {
+        if frame.series().is_some() || *signer == Routine::analyst() {
             let undated = JobRequest { made_ms: 0, seen: Default::default(), ..request.clone() };
             let is_due = *signer == Routine::analyst() && self.runs_due(now).any(|due| due == undated);
             return is_due.then_some(true).ok_or(Rejection::NotDue);

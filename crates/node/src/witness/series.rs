@@ -26,13 +26,14 @@ pub(super) async fn standing(node: &Arc<Node>) -> Option<Value> {
     Some(found.into())
 }
 
-/// The jobs of one's runs that have ended, in order, and what is to come.
+/// The jobs of one's runs that have ended, in order, with the places of their periods among all; and what is to come.
 pub(super) fn runs(node: &Node, job: JobId) -> Value {
     let current = node.replica().current();
     let Some(series) = current.state.series(&job) else { return Value::Null };
-    let ended = series.runs.iter().filter(|run| run.record.is_some());
+    let ended = || series.runs.iter().enumerate().filter(|(_, run)| run.record.is_some());
     let mut found = json!(Prospect::of(&current, job));
-    found["runs"] = ended.map(|run| run.job.to_string()).collect();
+    found["runs"] = ended().map(|(_, run)| run.job.to_string()).collect();
+    found["places"] = ended().map(|(place, _)| place).collect();
     found
 }
 

@@ -131,23 +131,27 @@ impl Plan {
     }
 
     /// Refuses a question that was put to reviewers with the cities of `asked`, if it means something else with those of `now`:
-    /// if what it computes would be put in other words. One that treats all cities alike goes on doing so.
+    /// if it reads an added city's trips, and what it computes would be put in other words. One that treats all cities alike goes on
+    /// doing so.
     pub fn check_meaning(asked: &Schema, now: &Schema, question: &Question) -> Result<(), Refusal> {
         if asked.cities() == now.cities() {
             return Ok(());
         } else if question.is_study() {
             return question.named_questions().iter().try_for_each(|it| Self::check_meaning(asked, now, &it.question));
         }
-        let read = |schema| {
-            let plan = Self::new(schema, question)?;
+        let plan = Self::new(now, question)?;
+        if !plan.filter().is_some_and(|it| it.cities().meets(asked.cities().len() as u64, now.cities().len() as u64)) {
+            return Ok(());
+        }
+        let read = |plan: Self| {
             let words = || {
-                let mut glossary = Glossary::new(schema);
+                let mut glossary = Glossary::for_readers_of(asked, &plan.schema);
                 let words = glossary.question(&plan.analysis);
                 Ok(Vec::from_iter(glossary.definitions().chain([words])))
             };
             stacker::grow(STACK, || metered(FOR_A_STUDY, words))
         };
-        (read(asked)? == read(now)?).then_some(()).ok_or(Refusal::CityAdded)
+        (read(Self::new(asked, question)?)? == read(plan)?).then_some(()).ok_or(Refusal::CityAdded)
     }
 
     fn finish_in_study(&self, own: &QuestionOutputs, is_audited: bool) -> Result<Answer, Refusal> {

@@ -85,6 +85,16 @@ fn a_study_is_revised_twice_and_each_revision_carries_all_before_it() {
 }
 
 #[test]
+fn a_held_revision_is_refused_once_another_is_admitted() {
+    let mut log = reserving();
+    let (study, _) = log.study();
+    let request = log.answered(study, &[true]);
+    let rival = log.send_anew(&request).unwrap();
+    log.revise(&request).unwrap();
+    assert_eq!(crate::schedule::abort_all(&mut log), [(rival, Abort::Overtaken)]);
+}
+
+#[test]
 fn no_request_can_misstate_its_studys_tests_frame_or_version() {
     let mut log = reserving();
     let study = log.approved(saved(HALF, 0, 1)).unwrap();

@@ -139,6 +139,38 @@ fn a_run_on_the_whole_pool_uses_up_its_uploads_and_the_approval_uses_up_none() {
 }
 
 #[test]
+fn the_whole_pool_has_one_series_in_any_period() {
+    let mut log = reserving();
+    let from = |every, first, runs| Frame { sample: None, when: When::Every(Schedule { every, first, runs }) };
+    let asked_earlier = log.send(log.framed(weekly(None, 52))).unwrap();
+    let standing = log.approved(weekly(None, 3)).unwrap();
+    let taken = Err(Rejection::Sample(BadSample::PoolClaimed(standing)));
+    for frame in [weekly(None, 1), from(Every::Week, START + 14, 9), from(Every::Month, Every::Month.start(START), 2)] {
+        assert_eq!(log.approved(frame), taken);
+    }
+    assert_eq!(log.approve(0, asked_earlier).err(), taken.err());
+    assert_eq!(abort_all(&mut log), [(asked_earlier, Abort::Overtaken)]);
+    log.approved(from(Every::Week, START + 21, 1)).unwrap();
+    log.approved(weekly(Some(HALF), 3)).unwrap();
+    log.stop("analyst", 0, standing).unwrap();
+    log.approved(weekly(None, 3)).unwrap();
+}
+
+#[test]
+fn a_held_sample_is_refused_once_another_has_taken_its_ranges() {
+    for taker in [weekly(Some(HALF), 2), saved(HALF, 0, 1)] {
+        let mut log = reserving();
+        let [rival, other] = [HALF, OTHER_HALF].map(|it| log.send(log.framed(saved(it, 0, 1))).unwrap());
+        let taker = log.send(log.framed(taker)).unwrap();
+        log.approve(0, taker).unwrap();
+        assert_eq!(abort_all(&mut log), []);
+        log.approve(1, taker).unwrap();
+        assert_eq!(abort_all(&mut log), [(rival, Abort::Overtaken)]);
+        (0..2).for_each(|group| _ = log.approve(group, other).unwrap());
+    }
+}
+
+#[test]
 fn its_ranges_are_nobody_elses_until_its_analyst_or_a_signer_stops_it() {
     for (kind, index) in [("analyst", 0), ("group", 0), ("group", 1)] {
         let mut log = reserving();

@@ -29,13 +29,21 @@ pub(crate) struct Glossary<'a> {
     /// The table whose groups are being spoken of, in place of its rows.
     groups: Option<&'a Table>,
     amounts: Vec<String>,
+    /// How many of the cities its readers know of.
+    known_cities: usize,
     /// Whether the words for the last question left out some of its classes.
     pub is_abridged: bool,
 }
 
 impl<'a> Glossary<'a> {
     pub fn new(schema: &'a Schema) -> Self {
-        Self { source: Source { schema, subquery: None }, groups: None, amounts: Vec::new(), is_abridged: false }
+        Self::for_readers_of(schema, schema)
+    }
+
+    /// Words for those who know only the cities of an `earlier` schema. A condition that no later city meets is put as it was then.
+    pub fn for_readers_of(earlier: &Schema, schema: &'a Schema) -> Self {
+        let source = Source { schema, subquery: None };
+        Self { source, groups: None, amounts: Vec::new(), known_cities: earlier.cities().len(), is_abridged: false }
     }
 
     /// A sentence for each letter.
@@ -264,9 +272,14 @@ impl<'a> Glossary<'a> {
 
     fn values(&self, subject: &Subject, set: &Ranges) -> String {
         if let Some(labels) = self.source.labels(subject) {
+            let known = if *subject == Subject::Scale(Scale::City) { self.known_cities } else { labels.len() };
+            // To its readers this held of every trip, so any condition beside it looked idle.
+            let was_idle = !set.complement().meets(0, known as u64);
+            let is_as_it_was = !was_idle && !set.meets(known as u64, labels.len() as u64);
+            let labels = &labels[..if is_as_it_was { known } else { labels.len() }];
             let (held, others): (Vec<_>, Vec<_>) = labels.iter().zip(0..).partition(|it| set.contains(it.1));
             let listed = |some: Vec<(&Value, u64)>| series(some.iter().map(|it| it.0.to_string()).collect(), "or");
-            return if (1..held.len()).contains(&others.len()) {
+            return if !others.is_empty() && (was_idle || others.len() < held.len()) {
                 format!("not {}", listed(others))
             } else {
                 listed(held)
