@@ -164,6 +164,8 @@ impl Command {
         let (home, own, output) = (options.home()?, key::read(&self.key)?, options.output());
         let poster = Poster::new(home.client(&own));
         let client = poster.client.clone();
+        let counts = matches!(&self.act, Act::Exclude { uploads, .. } if uploads.unreadable.is_some());
+        let patience = if counts { crate::unreadable::PATIENCE } else { PATIENCE };
         let act = async {
             match self.act {
                 Act::VouchNode { node, out } => {
@@ -221,7 +223,7 @@ impl Command {
                 }
                 Act::Exclude { uploads, unrescued, petition } => {
                     let target = uploads.target(&client, unrescued, &petition).await?;
-                    let signed = sign(&poster, &own, target, &petition, output).await?;
+                    let signed = exclude(&poster, &own, target, &petition, output).await?;
                     let current = client.replica().current();
                     let waits = uploads.driver.is_some_and(|it| current.state.exclusions().pending().contains(&it));
                     Ok(if waits { format!("{signed} {}", waiting(&current.state, home.network())) } else { signed })
@@ -229,7 +231,7 @@ impl Command {
             }
         };
         let awaited = "the log did not take it; is the network running?";
-        output.say(options.within_for_good(PATIENCE, awaited, &poster.unsecured, act).await??);
+        output.say(options.within_for_good(patience, awaited, &poster.unsecured, act).await??);
         home.remember(&client);
         Ok(())
     }
@@ -390,6 +392,23 @@ where
     let current = poster.client.ready().await;
     let signed = add_signature(poster.client.network(), &current.state, own, resolution, path, output)?;
     carry_out(poster, &signed.resolved.clone().into(), &signed, output).await
+}
+
+/// The same for an exclusion, which may take the committee's word too.
+async fn exclude(
+    poster: &Poster,
+    own: &SigningKey,
+    target: Target,
+    path: &Path,
+    output: Output,
+) -> Result<String, Failure> {
+    let client = &poster.client;
+    let signed = add_signature(client.network(), &client.ready().await.state, own, target, path, output)?;
+    let mut entry = signed.resolved.clone().into();
+    if signed.has_majority() && !is_in_force(client, &entry) {
+        entry = crate::unreadable::entry(client, signed.resolved.clone()).await?;
+    }
+    carry_out(poster, &entry, &signed, output).await
 }
 
 /// A petition, just after a group has signed it.

@@ -19,6 +19,7 @@ pub mod saving;
 pub mod securing;
 mod survey;
 mod tallies;
+mod unreadable;
 mod upgrade;
 
 pub use alarms::{alarms, has_left, may_have_fragments, notices, standstill};
@@ -38,6 +39,7 @@ pub use replica::{Applied, BadUpdate, Replica, Step, Verified};
 pub use roll_call::RollCall;
 pub use survey::{Survey, gather_pledges, has_stopped, survey};
 pub use tallies::{archive_summary, tallies};
+pub use unreadable::Unreadable;
 pub use upgrade::{Upgrade, when_to_switch};
 
 /// Locks state that is consistent between any two statements, so that a panic elsewhere does not spread.

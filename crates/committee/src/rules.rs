@@ -199,6 +199,10 @@ features! {
         FifthSection,
         /// A node that nobody can replace keeps its slots, and the state notes who may have fragments of slots that have passed on.
         KeptSlots,
+        /// Slots that have passed from an absent node go back to it, if it returns within the hour.
+        LentSlots,
+        /// An object is given up only if its committee has just found it lost too.
+        Recounts,
         /// An approved job that is refused with nothing opened gives its uploads back.
         ReturnedUploads,
         /// Running figures go with their row group, and when the boundary moves back.

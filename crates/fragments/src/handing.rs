@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use ledgerline_archive::{DiskStore, Name, Slot, Store};
+use ledgerline_archive::{DiskStore, Name, Slot, SlotSet, Store};
 use ledgerline_client::blocking;
 use ledgerline_committee::Class;
 use ledgerline_ledger::{ENOUGH_SLOTS, Entry, Signed, Snapshot};
@@ -27,12 +27,15 @@ pub(crate) async fn run(fragments: &Fragments) {
         let current = node.caught_up().await;
         let (slots, owed) = (current.state.slots().clone(), current.state.passed_slots(&node.id()));
         let patience = if current.state.roster().is_leaving(&node.id()) { hour.min(LEAVERS_PATIENCE) } else { hour };
+        // It has only just come back, and those slots return to it as soon as the log has heard of that.
+        let lent = SlotSet::from_iter(current.state.lent_slots(&node.id()).iter().copied());
         drop(current);
         let store = fragments.shelves.open().await;
         // A folder that cannot be opened may have any.
         let mut is_done = !node.keeps_fragments.load(Relaxed);
         if let Some(store) = store {
-            let passed = Vec::from_iter(store.slots().filter(|&slot| slots.owner(slot) != Some(node.id())));
+            let passed =
+                Vec::from_iter(store.slots().filter(|&it| slots.owner(it) != Some(node.id()) && !lent.contains(it)));
             let hand_on = |slot| {
                 let is_overdue = refused.get(&slot).is_some_and(|since| since.elapsed() >= patience);
                 Handing { fragments, store: &store, slot }.run(is_overdue)
@@ -44,7 +47,7 @@ pub(crate) async fn run(fragments: &Fragments) {
             }
             let since = |slot| (slot, refused.get(&slot).copied().unwrap_or_else(Instant::now));
             refused = left.into_iter().flatten().map(since).collect();
-            is_done = refused.is_empty();
+            is_done = refused.is_empty() && lent.count() == 0;
         }
         if let Some(owed) = owed.filter(|_| is_done) {
             let word = Entry::HandedOn(Signed::new(node.network(), &node.keys().signing, owed));

@@ -9,6 +9,7 @@ mod allowance;
 mod callers;
 mod handing;
 mod recalling;
+mod recounting;
 mod repairing;
 mod room;
 mod scrubbing;
@@ -44,6 +45,8 @@ pub struct Fragments {
     callers: Callers,
     catalogues: Catalogues,
     recalls: Recalls,
+    /// Held during a recount.
+    recounting: tokio::sync::Mutex<()>,
     /// Told of a fragment that has been written after its slot passed on.
     strayed: Arc<Notify>,
     /// This node's latest, of each partition on whose committee it sits, and when that census began.
@@ -53,7 +56,7 @@ pub struct Fragments {
 impl Fragments {
     /// It touches no file until it is asked something, or [runs](Self::run).
     pub fn new(node: Arc<Node>, seating: Arc<Seating>) -> Arc<Self> {
-        let (alarms, callers, catalogues, recalls, strayed, tallies) = Default::default();
+        let (alarms, callers, catalogues, recalls, recounting, strayed, tallies) = Default::default();
         Arc::new(Self {
             shelves: Shelves::new(node.clone()),
             node,
@@ -62,6 +65,7 @@ impl Fragments {
             callers,
             catalogues,
             recalls,
+            recounting,
             strayed,
             tallies,
         })

@@ -100,6 +100,7 @@ impl Item {
             | Entry::Milestone(Attested { signatures, .. }) => signatures.len(),
             Entry::Resolution(resolved) | Entry::Proposal(resolved) => resolved.signatures.len(),
             Entry::Exclusion(Exclusion::ByGroups(resolved)) => resolved.signatures.len(),
+            Entry::Recount(resolved, recount) => resolved.signatures.len() + recount.signatures.len(),
             Entry::Exclusion(Exclusion::ByDriver(_) | Exclusion::OfArchived(_))
             | Entry::Verdict(Accusation::TwoBallots(_))
             | Entry::Unseat(_) => 2,
@@ -201,6 +202,8 @@ pub enum Entry {
     HandedOn(Signed<crate::Passed>),
     /// A member says that a running job must wait for a rescue.
     Deferral(Signed<crate::Deferral>),
+    /// A majority of the member groups gives up unreadable objects, which 2t+1 members have just found lost.
+    Recount(Resolved<Target>, Dated<crate::archive::Recount>),
 }
 
 impl Entry {
@@ -255,6 +258,7 @@ impl Entry {
             Self::Inability(word) if word.statement.hindrance >= crate::Hindrance::Archive => Feature::Archive,
             Self::JointAlarm(_) => Feature::JointAlarms,
             Self::HandedOn(_) => Feature::KeptSlots,
+            Self::Recount(..) => Feature::Recounts,
             Self::Deferral(_) => Feature::Deferrals,
             _ => return Rules::FIRST,
         };

@@ -142,7 +142,7 @@ pub enum Target {
         /// Their numbers.
         batches: Ranges,
     },
-    /// Retired batches whose object has too few fragments left. The log knows nothing of those, so it takes the groups' word.
+    /// Retired batches whose object has too few fragments left. It takes a [recount](crate::archive::Recount) too.
     Unreadable {
         /// Whose.
         partition: PartitionId,
@@ -154,7 +154,7 @@ pub enum Target {
 }
 
 impl Target {
-    /// Whether signatures for unreadable objects count at some time. Kept for longer, they could give up one whose owners had come back.
+    /// Whether signatures for unreadable objects count at some time.
     pub fn is_current(begun_ms: u64, now: Moment) -> bool {
         now.time_ms.checked_sub(begun_ms).is_some_and(|age_ms| age_ms <= UNREADABLE_LIFE_MS)
     }

@@ -201,6 +201,24 @@ impl Slots {
     /// Passes on the slots of all who are not candidates, each to a node with the fewest whose group is under the [cap](Self::cap).
     /// If it `evens`, it moves 32 more at most, and says whether it has moved any. The beacon's value breaks ties.
     pub fn deal(&mut self, candidates: &[Candidate], cap: usize, beacon: &Digest, evens: bool) -> bool {
+        let (mut table, vacant) = self.table(candidates, cap, beacon);
+        for slot in vacant {
+            table.taker(None).into_iter().for_each(|place| table.give(slot, place));
+        }
+        let moved = (0..MOVES).take_while(|_| evens && table.even_one_out()).count();
+        *self = table.into_slots();
+        moved > 0
+    }
+
+    /// Gives some candidates the slots that they had, as far as the cap and their room allow. A dealing must follow.
+    pub(crate) fn give_back(&mut self, candidates: &[Candidate], cap: usize, had: &[(PublicKey, Slot)]) {
+        let (mut table, _) = self.table(candidates, cap, &Digest::default());
+        had.iter().for_each(|(node, slot)| _ = table.give_back(*slot, node));
+        *self = table.into_slots();
+    }
+
+    /// The candidates with the slots that they own, and all other slots.
+    fn table(&self, candidates: &[Candidate], cap: usize, beacon: &Digest) -> (Table, Vec<Slot>) {
         let mut table = Table::new(candidates, cap, beacon);
         let places = BTreeMap::from_iter(table.hands.iter().enumerate().map(|(place, hand)| (hand.id, place)));
         let mut vacant = Vec::new();
@@ -210,18 +228,7 @@ impl Slots {
                 None => vacant.push(slot),
             }
         }
-        for slot in vacant {
-            table.taker(None).into_iter().for_each(|place| table.give(slot, place));
-        }
-        let moved = (0..MOVES).take_while(|_| evens && table.even_one_out()).count();
-        table.hands.retain(|hand| !hand.slots.is_empty());
-        table.hands.sort_by_key(|hand| hand.id);
-        let mut indices = vec![table.hands.len() as u16; SLOTS];
-        for (index, hand) in table.hands.iter().enumerate() {
-            hand.slots.iter().for_each(|slot| indices[slot.index()] = index as u16);
-        }
-        *self = Self { owners: Arc::new(table.hands.iter().map(|hand| hand.id).collect()), indices: Arc::new(indices) };
-        moved > 0
+        (table, vacant)
     }
 }
 
@@ -258,11 +265,29 @@ impl Table {
         self.groups[self.hands[place].group] += 1;
     }
 
-    /// Who should get a slot, which may come from one of a group.
+    fn take(&mut self, slot: Slot, place: usize) {
+        self.hands[place].slots.retain(|&other| other != slot);
+        self.groups[self.hands[place].group] -= 1;
+    }
+
+    /// Whether a hand may get a slot, which may come from one of a group.
+    fn has_room(&self, hand: &Hand, from_group: Option<usize>) -> bool {
+        hand.slots.len() < hand.room && self.groups[hand.group] < self.cap + usize::from(from_group == Some(hand.group))
+    }
+
+    /// Who should get it.
     fn taker(&self, from_group: Option<usize>) -> Option<usize> {
-        let fits = |hand: &Hand| self.groups[hand.group] < self.cap + usize::from(from_group == Some(hand.group));
-        let able = self.hands.iter().enumerate().filter(|(_, hand)| hand.slots.len() < hand.room && fits(hand));
+        let able = self.hands.iter().enumerate().filter(|(_, hand)| self.has_room(hand, from_group));
         able.min_by_key(|(_, hand)| hand.slots.len()).map(|(place, _)| place)
+    }
+
+    fn give_back(&mut self, slot: Slot, node: &PublicKey) -> Option<()> {
+        let taker = self.hands.iter().position(|hand| hand.id == *node)?;
+        let giver = self.hands.iter().position(|hand| hand.slots.contains(&slot));
+        self.has_room(&self.hands[taker], giver.map(|giver| self.hands[giver].group)).then_some(())?;
+        giver.into_iter().for_each(|giver| self.take(slot, giver));
+        self.give(slot, taker);
+        Some(())
     }
 
     /// Moves one slot, if that helps: first from a group over its cap, then from a node over its room, then from the fullest.
@@ -275,9 +300,19 @@ impl Table {
             (has > 0 && helps).then_some((urgency, giver, taker))
         });
         let Some((_, giver, taker)) = moves.max() else { return false };
-        let slot = self.hands[giver].slots.pop().expect("it has one");
-        self.groups[self.hands[giver].group] -= 1;
+        let slot = *self.hands[giver].slots.last().expect("it has one");
+        self.take(slot, giver);
         self.give(slot, taker);
         true
+    }
+
+    fn into_slots(mut self) -> Slots {
+        self.hands.retain(|hand| !hand.slots.is_empty());
+        self.hands.sort_by_key(|hand| hand.id);
+        let mut indices = vec![self.hands.len() as u16; SLOTS];
+        for (index, hand) in self.hands.iter().enumerate() {
+            hand.slots.iter().for_each(|slot| indices[slot.index()] = index as u16);
+        }
+        Slots { owners: Arc::new(self.hands.iter().map(|hand| hand.id).collect()), indices: Arc::new(indices) }
     }
 }

@@ -1,7 +1,7 @@
 //! What is asked about the archive's fragments. All of it is public, so anybody may ask.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use ledgerline_ledger::PartitionId;
+use ledgerline_ledger::{PartitionId, Resolved, Target};
 
 /// A request to the owner of some slots. It and its reply are in the encoding of `ledgerline_archive::wire`, which has their limits.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -14,6 +14,10 @@ pub struct AskTally(pub PartitionId);
 /// An owner's word to a member that it lacks fragments of that one's objects, so that the next census comes sooner.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Lacking;
+
+/// Asks a member to count the fragments of the objects that a majority of the groups would give up, and to sign if those are lost.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct AskRecount(pub Resolved<Target>);
 
 /// How near a partition's objects are to loss, by the owners' own word.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

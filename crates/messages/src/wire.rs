@@ -21,7 +21,7 @@ use ledgerline_sharing::Digest;
 use crate::addresses::{DialBack, Knock, Locate, Notice};
 use crate::amending::{Amend, Gaps, Glean, Remains, StandIns};
 use crate::directory::FetchDirectory;
-use crate::fragments::{AskOwner, AskTally, Lacking, Tally};
+use crate::fragments::{AskOwner, AskRecount, AskTally, Lacking, Tally};
 use crate::repair_sessions::{Adopt, Approve, Certify, Claim, Confirm, Countersign, Join, Retire, Rummage, Spoil};
 use crate::rounds::{News, Order, Ready, Vote, Watch};
 use crate::saving::{
@@ -150,6 +150,7 @@ calls! {
     FetchDirectory => Option<Vec<u8>>,
     AskOwner => Vec<u8>,
     AskTally => Option<Tally>,
+    AskRecount => Option<ledgerline_ledger::DatedSignature>,
     AskStore => Option<bool>,
     AskFailing => bool,
     Lacking => (),

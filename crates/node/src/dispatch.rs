@@ -143,6 +143,7 @@ impl Parts {
             Request::AskOwner(call) => answer(call, |call| self.fragments.answer(from, call)).await,
             Request::RecallArchived(call) => answer(call, |call| self.fragments.recall(call)).await,
             Request::AskTally(call) => answer(call, |call| async move { self.fragments.tally(call) }).await,
+            Request::AskRecount(call) => answer(call, |call| self.fragments.recount(call)).await,
             Request::Lacking(call) => answer(call, |call| async move { self.fragments.note_lack(from, call) }).await,
             Request::Gaps(call) => answer(call, |call| async move { self.amending.gaps(call) }).await,
             Request::StandIns(call) => answer(call, |call| self.amending.serve(from, call)).await,

@@ -10,7 +10,7 @@ use ledgerline_sharing::Digest;
 use super::flight::{Event, Flight};
 use super::{AT_ONCE, Archive, ReadError, Transport, window};
 use crate::wire::{MOST_PAIRS, Request, read_slots};
-use crate::{NEEDED, Name, Slot, SlotSet};
+use crate::{NEEDED, Name, SLOTS, Slot, SlotSet};
 
 /// For so many ticks a search waits for nodes that are slow. They then count as silent.
 const SEARCH_TICKS: usize = 15;
@@ -51,6 +51,8 @@ pub struct Losses {
 struct Search {
     answered: BTreeSet<PublicKey>,
     held: BTreeMap<Name, SlotSet>,
+    /// The same, but with no more of each node's than may have passed from it.
+    credible: BTreeMap<Name, SlotSet>,
 }
 
 /// For each of a node's slots, a bit for each name.
@@ -82,52 +84,60 @@ impl<T: Transport> Archive<T> {
     /// The same, but it then asks all nodes about the objects of which the owners have too few.
     pub async fn census(&self, names: &[Name]) -> Census {
         let census = self.held(names).await;
-        let search = self.search(&Vec::from_iter(census.out_of_reach()), self.transport.nodes()).await;
+        let search = self.search(&Vec::from_iter(census.out_of_reach()), |_| 0).await;
         let strayed = search.held.into_iter().filter(|(name, held)| held.with(&census.held[name]).count() >= NEEDED);
         Census { strayed: strayed.map(|(name, _)| name).collect(), ..census }
     }
 
     /// Which of some objects are lost. `passed` says of how many slots a node may have fragments besides its own, or that the groups
-    /// have disowned it. Then only what it really sends counts, so that no liar and no dead node is waited for for ever.
+    /// have disowned it. Of any more that it claims, only what it really sends counts. So a liar has no more say than by silence.
     pub async fn losses(&self, names: &[Name], passed: impl Fn(&PublicKey) -> Option<usize>) -> Losses {
         let names = Vec::from_iter(self.held(names).await.out_of_reach());
-        let (trusted, disowned): (Vec<_>, _) = self.transport.nodes().into_iter().partition(|it| passed(it).is_some());
-        let failing = self.failing_slots(if names.is_empty() { &[] } else { &trusted }).await;
-        let (search, doubtful) = futures::join!(self.search(&names, trusted.clone()), self.search(&names, disowned));
+        if names.is_empty() {
+            return Losses::default();
+        }
+        let trusted = Vec::from_iter(self.transport.nodes().into_iter().filter(|it| passed(it).is_some()));
+        let (failing, passed) = (self.failing_slots(&trusted).await, |node: &PublicKey| passed(node).unwrap_or(0));
+        // A disk that gives errors is as good as silent.
+        let failing_strays = |node: &PublicKey| {
+            failing.get(node).map_or(SLOTS, |slots| slots.without(&self.slots.of(node)).count()).min(passed(node))
+        };
+        let search = self.search(&names, |node| passed(node) - failing_strays(node)).await;
         // This comes last, so that a fragment which is being handed on is seen at one end or the other.
         let census = self.held(&names).await;
 
-        let mut silent = BTreeMap::<PublicKey, usize>::new();
-        let unanswered = Slot::all().filter(|&slot| !census.answered.contains(slot));
-        unanswered.filter_map(|slot| self.slots.owner(slot)).for_each(|owner| *silent.entry(owner).or_default() += 1);
-        for node in trusted.into_iter().filter(|_| !names.is_empty()) {
-            let (unseen, passed) = (silent.entry(node).or_default(), passed(&node).unwrap_or_default());
-            *unseen += if search.answered.contains(&node) { 0 } else { passed };
-            // A disk that gives errors is as good as silent.
-            *unseen = failing.get(&node).copied().unwrap_or(self.slots.of(&node).count() + passed).max(*unseen);
-        }
-        silent.retain(|_, slots| *slots > 0);
+        let is_unseen = |&slot: &Slot| {
+            let fails = |owner| trusted.contains(&owner) && failing.get(&owner).is_none_or(|it| it.contains(slot));
+            self.slots.owner(slot).is_some_and(|owner| !census.answered.contains(slot) || fails(owner))
+        };
+        let unseen = SlotSet::from_iter(Slot::all().filter(is_unseen));
+        let unseen_strays = |node| if search.answered.contains(node) { failing_strays(node) } else { passed(node) };
+        let strays: usize = trusted.iter().map(unseen_strays).sum();
+        let mut silent = BTreeSet::from_iter(unseen.iter().filter_map(|slot| self.slots.owner(slot)));
+        silent.extend(trusted.iter().filter(|node| unseen_strays(node) > 0));
 
-        let (mut losses, unseen) = (Losses::default(), silent.values().sum::<usize>());
+        let mut losses = Losses::default();
         for name in names {
-            let held = search.held[&name].with(&census.held[&name]);
+            let held = search.credible[&name].with(&census.held[&name]);
             let mut found = held.count();
-            if found < NEEDED && doubtful.held[&name].without(&held).count() > 0 {
+            if found < NEEDED && search.held[&name].without(&held).count() > 0 {
                 found = found.max(self.proved(&name).await);
             }
-            if found + unseen < NEEDED {
+            if found + unseen.without(&held).count() + strays < NEEDED {
                 losses.lost.insert(name);
             } else if found < NEEDED {
-                losses.awaited.extend(silent.keys());
+                losses.awaited.extend(&silent);
             }
         }
         losses
     }
 
-    /// For how many slots the disks of some nodes give errors, as far as those answer.
-    async fn failing_slots(&self, nodes: &[PublicKey]) -> BTreeMap<PublicKey, usize> {
-        let ask =
-            async |node| Some((node, read_slots(&self.transport.call(node, Request::FailingSlots).await?)?.len()));
+    /// The slots for which the disks of some nodes give errors, as far as those answer.
+    async fn failing_slots(&self, nodes: &[PublicKey]) -> BTreeMap<PublicKey, SlotSet> {
+        let ask = async |node| {
+            let slots = read_slots(&self.transport.call(node, Request::FailingSlots).await?)?;
+            Some((node, SlotSet::from_iter(slots)))
+        };
         let (mut flight, mut found) = (Flight::new(&self.transport, 0), BTreeMap::new());
         flight.calls.extend(nodes.iter().copied().map(ask));
         while flight.ticks < SEARCH_TICKS
@@ -148,23 +158,29 @@ impl<T: Transport> Archive<T> {
         }
     }
 
-    async fn search(&self, names: &[Name], nodes: Vec<PublicKey>) -> Search {
+    async fn search(&self, names: &[Name], passed: impl Fn(&PublicKey) -> usize) -> Search {
         let ask = async |node| {
             let slots = read_slots(&self.transport.call(node, Request::Slots).await?)?;
             Some((node, self.bitmaps(node, slots, names).await?))
         };
         let mut flight = Flight::new(&self.transport, AT_ONCE * names.len() * size_of::<u64>());
-        flight.calls.extend(nodes.into_iter().filter(|_| !names.is_empty()).map(ask));
-        let (mut answered, mut held) = (BTreeSet::new(), vec![SlotSet::default(); names.len()]);
+        flight.calls.extend(self.transport.nodes().into_iter().filter(|_| !names.is_empty()).map(ask));
+        let none = BTreeMap::from_iter(names.iter().map(|&name| (name, SlotSet::default())));
+        let mut search = Search { answered: BTreeSet::new(), held: none.clone(), credible: none };
         while flight.ticks < SEARCH_TICKS
             && let Some(event) = flight.next().await
         {
-            if let Event::Ended(Some((node, bitmaps))) = event {
-                answered.insert(node);
-                note(&mut held, bitmaps);
+            let Event::Ended(Some((node, bitmaps))) = event else { continue };
+            let (mut claims, own) = (vec![SlotSet::default(); names.len()], self.slots.of(&node));
+            note(&mut claims, bitmaps);
+            search.answered.insert(node);
+            for (&name, claim) in names.iter().zip(claims).filter(|(_, claim)| claim.count() > 0) {
+                let credible = claim.without(&claim.without(&own).iter().skip(passed(&node)).collect());
+                search.held.entry(name).and_modify(|held| *held = held.with(&claim));
+                search.credible.entry(name).and_modify(|held| *held = held.with(&credible));
             }
         }
-        Search { answered, held: names.iter().copied().zip(held).collect() }
+        search
     }
 
     async fn bitmaps(&self, node: PublicKey, slots: Vec<Slot>, names: &[Name]) -> Option<Bitmaps> {

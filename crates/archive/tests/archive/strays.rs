@@ -56,7 +56,7 @@ fn a_silent_last_owner_is_waited_for_until_it_is_disowned_and_one_that_answers_c
         let passed = |node: &PublicKey| if *node == roster[0].id { Some(0) } else { passed };
         block_on(archive(&owners, &slots).losses(&[name], passed))
     };
-    assert_eq!(losses(None), Losses::default());
+    assert_eq!([losses(None), losses(Some(0))], [Losses::default(), Losses::default()]);
     let away = BTreeSet::from_iter(roster[1..].iter().map(|it| it.id));
     owners.network().absent = away.clone();
     assert_eq!(losses(Some(205)), Losses { lost: [].into(), awaited: away });
@@ -65,18 +65,27 @@ fn a_silent_last_owner_is_waited_for_until_it_is_disowned_and_one_that_answers_c
 }
 
 #[test]
-fn a_liar_that_claims_a_lost_object_keeps_it_from_being_given_up_only_until_it_is_disowned() {
+fn a_liar_that_claims_a_lost_object_or_a_failing_disk_is_believed_only_for_the_slots_that_have_passed_from_it() {
     let (name, roster) = (object(&listings([100])).header().name(), roster(5, 3));
-    let lie = |request: &Request, reply: &mut Vec<u8>| match request {
-        Request::Slots => *reply = borsh::to_vec(&Vec::from_iter(Slot::all())).unwrap(),
-        _ => reply.fill(1),
-    };
-    let lying = Lying { owners: Default::default(), liars: [roster[4].id].into(), lie: Some(lie) };
-    lying.owners.network().stores.entry(roster[4].id).or_default();
-    let slots = dealt(&roster[..4], 1);
-    let lost = |word| {
-        let passed = |node: &PublicKey| if lying.liars.contains(node) { word } else { Some(0) };
-        block_on(archive(&lying, &slots).losses(&[name], passed)).lost.len()
-    };
-    assert_eq!([lost(Some(0)), lost(None)], [0, 1]);
+    fn claim(request: &Request, reply: &mut Vec<u8>) {
+        match request {
+            Request::Slots | Request::FailingSlots => *reply = borsh::to_vec(&Vec::from_iter(Slot::all())).unwrap(),
+            _ => reply.fill(1),
+        }
+    }
+    let lies: [fn(&Request, &mut Vec<u8>); 3] = [
+        claim,
+        |request, reply| _ = (!matches!(request, Request::FailingSlots)).then(|| claim(request, reply)),
+        |request, reply| _ = matches!(request, Request::FailingSlots).then(|| claim(request, reply)),
+    ];
+    for lie in lies {
+        let lying = Lying { owners: Default::default(), liars: [roster[4].id].into(), lie: Some(lie) };
+        lying.owners.network().stores.entry(roster[4].id).or_default();
+        let slots = dealt(&roster[..4], 1);
+        let lost = |word| {
+            let passed = |node: &PublicKey| if lying.liars.contains(node) { word } else { Some(0) };
+            block_on(archive(&lying, &slots).losses(&[name], passed)).lost.len()
+        };
+        assert_eq!([Some(NEEDED), Some(NEEDED - 1), Some(0), None].map(lost), [0, 1, 1, 1]);
+    }
 }

@@ -4,9 +4,9 @@ use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 use ledgerline_client::saving::{ContributeError, Courier, Driver};
-use ledgerline_client::{Client, Holdup, Scope, lock};
+use ledgerline_client::{Client, Holdup, Scope, Unreadable, lock};
 use ledgerline_committee::{PublicKey, SigningKey};
-use ledgerline_ledger::{Enrolment, Entry, Position, Role, Signed, Span, Vouch};
+use ledgerline_ledger::{Enrolment, Entry, Position, Resolved, Role, Signed, Span, Target, Vouch};
 use ledgerline_messages::saving::Refusal;
 use ledgerline_net::Peer;
 use ledgerline_query::{Answer, Trip};
@@ -235,6 +235,21 @@ impl Clients {
     pub fn post(&self, entry: Entry) {
         let client = self.analyst.parts().0.clone();
         kernel::spawn(self.analyst.machine, async move { _ = client.submit(&entry).await });
+    }
+
+    /// Has the committee count the objects that the groups would give up, until it finds them lost and the log takes that.
+    pub fn give_up_objects(&self, petition: Resolved<Target>) {
+        let client = self.analyst.parts().0.clone();
+        kernel::spawn(self.analyst.machine, async move {
+            loop {
+                if let Some(entry) = Unreadable::recounted(client.follower(), petition.clone()).await
+                    && client.submit(&entry).await.is_ok()
+                {
+                    return;
+                }
+                tokio::time::sleep(Duration::from_secs(5)).await;
+            }
+        });
     }
 
     pub fn analyst_key(&self) -> SigningKey {

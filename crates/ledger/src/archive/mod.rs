@@ -7,6 +7,7 @@
 mod catalogue;
 mod directory;
 mod drafting;
+mod recounting;
 mod reinstating;
 mod restoring;
 mod retiring;
@@ -20,6 +21,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 pub use self::catalogue::{Catalogued, Name, Scope, sample_hash};
 pub use self::directory::{Account, DirectoryRoot, KeyRange, Page, Proof, Tagged, link};
 pub use self::drafting::Draft;
+pub use self::recounting::Recount;
 pub(crate) use self::reinstating::Remains;
 pub use self::restoring::Reading;
 pub(crate) use self::restoring::{Allowance, Restoring};

@@ -103,6 +103,7 @@ impl State {
             Entry::Abort(job) => self.abort(network, now, *job),
             Entry::Resolution(resolved) => self.resolve(network, now, resolved),
             Entry::Exclusion(exclusion) => self.exclude(network, now, exclusion).map(|()| None),
+            Entry::Recount(resolved, recount) => self.give_up_objects(network, now, resolved, recount).map(|()| None),
             Entry::Approval(approval) => self.approve(network, now, approval),
             Entry::Proposal(upgrade) => self.propose(network, now, upgrade).map(|()| None),
             Entry::Installation(word) => self.note_installation(network, word).map(|()| None),
@@ -131,7 +132,6 @@ impl State {
             self.carry_records(entry, filed.as_ref(), now);
         }
         self.hasten_slots(entry);
-        self.note_return(entry, now);
         Ok(Accepted { position, filed })
     }
 

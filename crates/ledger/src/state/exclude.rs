@@ -6,10 +6,11 @@ use std::sync::Arc;
 use ledgerline_committee::PublicKey;
 
 use super::State;
+use crate::archive::Recount;
 use crate::contributors::{Contributor, Contributors};
 use crate::{
-    Batch, Exclusion, Feature, Ground, Moment, Network, Partition, PartitionId, Position, Ranges, Rejection, Span,
-    Target,
+    Batch, Dated, Exclusion, Feature, Ground, Moment, Network, Partition, PartitionId, Position, Ranges, Rejection,
+    Resolved, Span, Target,
 };
 
 impl State {
@@ -79,39 +80,77 @@ impl State {
                 let first = signed.check(network, self, now)?;
                 self.withdraw(now, signed.signer, first..=signed.statement.through)?;
             }
-            Exclusion::ByGroups(resolved) => {
-                // That comes before the signatures, which may have been a majority then and be none now.
-                let is_in_force = match &resolved.resolution {
-                    Target::Driver(driver) => self.exclusions.is_revoked_by_groups(driver),
-                    Target::Lost { partition, batches, .. } | Target::Unreadable { partition, batches, .. } => {
-                        self.partition(*partition)?.has_given_up(batches)
-                    }
-                };
-                if is_in_force {
-                    return Err(Rejection::Repeated);
-                }
-                let groups = self.roster.groups();
-                groups.check_signers(network, resolved, groups.majority(network))?;
-                match &resolved.resolution {
-                    Target::Driver(driver) => Arc::make_mut(&mut self.exclusions).revoke(now, *driver),
-                    Target::Lost { partition, outage, batches } => {
-                        let lost = self.lost_throughout(self.partition(*partition)?, *outage);
-                        let whole =
-                            |it: &Partition| batches.is_tidy_below(u64::MAX) && it.whole_packs(batches) == *batches;
-                        let is_whole = whole(self.partition(*partition)?);
-                        self.lose(*partition, &if is_whole { lost } else { Ranges::default() }, batches)?;
-                    }
-                    Target::Unreadable { partition, begun_ms, batches } => {
-                        self.trusts_count(*begun_ms, now).then_some(()).ok_or(Rejection::Expired)?;
-                        self.lose(*partition, &self.partition(*partition)?.only_archived(&self.roster), batches)?;
-                    }
-                }
-            }
+            Exclusion::ByGroups(resolved) => self.exclude_by_groups(network, now, resolved, None)?,
         }
+        self.follow_exclusion(network, now);
+        Ok(())
+    }
+
+    pub(super) fn give_up_objects(
+        &mut self,
+        network: &Network,
+        now: Moment,
+        resolved: &Resolved<Target>,
+        recount: &Dated<Recount>,
+    ) -> Result<(), Rejection> {
+        matches!(resolved.resolution, Target::Unreadable { .. }).then_some(()).ok_or(Rejection::Malformed)?;
+        self.exclude_by_groups(network, now, resolved, Some(recount))?;
+        self.follow_exclusion(network, now);
+        Ok(())
+    }
+
+    fn follow_exclusion(&mut self, network: &Network, now: Moment) {
         self.settle(network, now);
         self.recount_contributors(network);
         self.stop_barred_jobs();
-        Ok(())
+    }
+
+    fn exclude_by_groups(
+        &mut self,
+        network: &Network,
+        now: Moment,
+        resolved: &Resolved<Target>,
+        recount: Option<&Dated<Recount>>,
+    ) -> Result<(), Rejection> {
+        self.check_petition(network, now, resolved)?;
+        match &resolved.resolution {
+            Target::Driver(driver) => {
+                Arc::make_mut(&mut self.exclusions).revoke(now, *driver);
+                Ok(())
+            }
+            Target::Lost { partition, outage, batches } => {
+                let lost = self.lost_throughout(self.partition(*partition)?, *outage);
+                let whole = |it: &Partition| batches.is_tidy_below(u64::MAX) && it.whole_packs(batches) == *batches;
+                let is_whole = whole(self.partition(*partition)?);
+                self.lose(*partition, &if is_whole { lost } else { Ranges::default() }, batches)
+            }
+            Target::Unreadable { partition, batches, .. } => {
+                if self.has(Feature::Recounts) {
+                    self.partition(*partition)?.check_recount(network, now, batches, recount)?;
+                }
+                self.lose(*partition, &self.partition(*partition)?.only_archived(&self.roster), batches)
+            }
+        }
+    }
+
+    /// Checks that the groups' word is a majority's, and has neither lapsed nor been carried out.
+    pub fn check_petition(&self, network: &Network, now: Moment, resolved: &Resolved<Target>) -> Result<(), Rejection> {
+        // That comes before the signatures, which may have been a majority then and be none now.
+        let is_in_force = match &resolved.resolution {
+            Target::Driver(driver) => self.exclusions.is_revoked_by_groups(driver),
+            Target::Lost { partition, batches, .. } | Target::Unreadable { partition, batches, .. } => {
+                self.partition(*partition)?.has_given_up(batches)
+            }
+        };
+        if is_in_force {
+            return Err(Rejection::Repeated);
+        }
+        let groups = self.roster.groups();
+        groups.check_signers(network, resolved, groups.majority(network))?;
+        match resolved.resolution {
+            Target::Unreadable { begun_ms, .. } if !Target::is_current(begun_ms, now) => Err(Rejection::Expired),
+            _ => Ok(()),
+        }
     }
 
     fn withdraw(&mut self, now: Moment, driver: PublicKey, saved: RangeInclusive<Position>) -> Result<(), Rejection> {

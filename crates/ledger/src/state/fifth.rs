@@ -17,8 +17,8 @@ use super::State;
 pub(crate) struct Fifth {
     /// The nodes that may have fragments of slots that are no longer theirs.
     pub passed: Arc<BTreeMap<PublicKey, crate::Passed>>,
-    /// When fragments last turned up that signers for unreadable objects may not have allowed for.
-    pub recount_ms: u64,
+    /// The slots that go back to each absent node, if it returns.
+    pub lent: Arc<BTreeMap<PublicKey, super::slotting::Loan>>,
     pub returns: super::returning::Returns,
     /// The standing study of each run that has held a sample, by the run's version.
     pub sampled_runs: Arc<std::collections::BTreeMap<crate::Position, crate::JobId>>,

@@ -10,8 +10,8 @@ use ledgerline_sharing::Digest;
 use super::State;
 use crate::slots::HOUR_MS;
 use crate::{
-    Candidate, Draw, Entry, Feature, Moment, Network, Node, Passed, Rejection, SLOTS, Signed, Slot, SlotRoom, Slots,
-    Target,
+    Candidate, Draw, Entry, Feature, Moment, Network, Node, Passed, Rejection, SLOTS, Signed, Slot, SlotRoom, SlotSet,
+    Slots,
 };
 
 /// Absent owners keep their slots for an hour, but only while they have no more than this. Nothing can be repaired into those slots,
@@ -32,6 +32,14 @@ pub(crate) struct Slotting {
     absent_ms: BTreeMap<PublicKey, u64>,
     /// The last word of each node that has been short of disk.
     rooms: BTreeMap<PublicKey, SlotRoom>,
+}
+
+/// The slots that have passed from an absent owner before its hour was up. It still has their fragments, if it has only restarted.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Loan {
+    /// Since when it has been absent.
+    since_ms: u64,
+    slots: Vec<Slot>,
 }
 
 impl State {
@@ -57,24 +65,16 @@ impl State {
         self.fifth.passed.get(node).copied()
     }
 
+    /// The slots that go back to an absent node when it returns.
+    pub fn lent_slots(&self, node: &PublicKey) -> &[Slot] {
+        self.fifth.lent.get(node).map_or(&[], |loan| &loan.slots)
+    }
+
     pub(super) fn note_handed_on(&mut self, network: &Network, word: &Signed<Passed>) -> Result<(), Rejection> {
         self.passed_slots(&word.signer).filter(|passed| *passed == word.statement).ok_or(Rejection::Repeated)?;
         word.verify(network)?;
         Arc::make_mut(&mut self.fifth.passed).remove(&word.signer);
         Ok(())
-    }
-
-    /// Whether signatures for unreadable objects still count, if the first was given at some time.
-    pub fn trusts_count(&self, begun_ms: u64, now: Moment) -> bool {
-        Target::is_current(begun_ms, now) && begun_ms >= self.fifth.recount_ms
-    }
-
-    /// Signers allow for all that a silent node may have, unless it is revoked. Under earlier rules they allowed only for owners.
-    pub(super) fn note_return(&mut self, entry: &Entry, now: Moment) {
-        let is_return = matches!(entry, Entry::HandedOn(word) if self.roster.is_revoked(&word.signer));
-        if is_return || (entry.is_upgrade() && self.has(Feature::KeptSlots) && self.has_slots()) {
-            self.fifth.recount_ms = now.time_ms;
-        }
     }
 
     /// Earlier rules left slots without owners, and did not note whose they had been. So any other node may have an owner's share.
@@ -121,7 +121,9 @@ impl State {
         let is_due = match entry {
             _ if !self.has_slots() => false,
             Entry::Node { contact, .. } => {
-                self.roster.is_leaving(&contact.signer) && self.slots().owners().contains(&contact.signer)
+                let node = &contact.signer;
+                (self.roster.is_leaving(node) && self.slots().owners().contains(node))
+                    || self.fifth.lent.contains_key(node)
             }
             Entry::Draw(_) | Entry::Verdict(_) | Entry::Resolution(_) => true,
             _ => false,
@@ -147,9 +149,13 @@ impl State {
         if self.turnout(network).is_met() || next.slots.owners().is_empty() {
             let absent = next.slots.owners().iter().filter(|id| self.roster.is_merely_absent(id));
             next.absent_ms = absent.map(|id| (*id, *next.absent_ms.get(id).unwrap_or(&now.time_ms))).collect();
-            let candidates = self.slot_candidates(network, &next, now.time_ms.saturating_sub(hour_ms));
+            let lately_ms = now.time_ms.saturating_sub(hour_ms);
+            let candidates = self.slot_candidates(network, &next, lately_ms);
             let groups = self.roster.groups().members(network).len();
             let cap = Slots::cap(network.parameters().committee_size as usize, groups);
+            if self.has(Feature::LentSlots) {
+                self.settle_loans(&mut next, (&candidates, cap), lately_ms);
+            }
             if next.slots.deal(&candidates, cap, &next.beacon, now.time_ms >= next.evening_ms) {
                 next.evening_ms = now.time_ms.saturating_add(hour_ms);
             }
@@ -161,6 +167,23 @@ impl State {
             self.note_passed(&next.slots, now);
         }
         self.fourth.slotting = Arc::new(next);
+    }
+
+    /// Gives those who are back their slots, and notes those that absent owners are about to lose before their hour is up.
+    fn settle_loans(&mut self, next: &mut Slotting, (candidates, cap): (&[Candidate], usize), lately_ms: u64) {
+        let mut loans = BTreeMap::clone(&self.fifth.lent);
+        loans.retain(|_, loan| loan.since_ms > lately_ms);
+        let lent = SlotSet::from_iter(loans.values().flat_map(|loan| &loan.slots).copied());
+        let is_candidate = |node: &PublicKey| candidates.iter().any(|candidate| candidate.id == *node);
+        for (&node, &since_ms) in next.absent_ms.iter().filter(|&(node, &ms)| ms > lately_ms && !is_candidate(node)) {
+            loans.insert(node, Loan { since_ms, slots: next.slots.of(&node).without(&lent).iter().collect() });
+        }
+        let ended = loans.extract_if(.., |node, _| !self.roster.is_merely_absent(node));
+        let had = Vec::from_iter(ended.flat_map(|(node, loan)| loan.slots.into_iter().map(move |slot| (node, slot))));
+        if !had.is_empty() {
+            next.slots.give_back(candidates, cap, &had);
+        }
+        self.fifth.lent = Arc::new(loans);
     }
 
     fn note_passed(&mut self, next: &Slots, now: Moment) {

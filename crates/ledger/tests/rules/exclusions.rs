@@ -34,8 +34,19 @@ pub fn withdraw(log: &mut Log, driver: u32, from: Position) -> Position {
 }
 
 pub fn exclude(log: &mut Log, target: Target, groups: u32) -> Result<Position, Rejection> {
+    let petition = petition(log, target, groups);
+    log.apply(&match &petition.resolution {
+        Target::Unreadable { partition, batches, .. } if log.state.has(Feature::Recounts) => {
+            let recount = log.state.partition(*partition).unwrap().recount(batches);
+            Entry::Recount(petition.clone(), log.date(*partition, ALL, recount))
+        }
+        _ => petition.into(),
+    })
+}
+
+pub fn petition(log: &Log, target: Target, groups: u32) -> Resolved<Target> {
     let sign = |resolved: Resolved<_>, group| resolved.signed_by(&log.network, &key("group", group));
-    log.apply(&(0..groups).fold(Resolved::new(target), sign).into())
+    (0..groups).fold(Resolved::new(target), sign)
 }
 
 pub fn ask(log: &mut Log, version: Option<Position>, without_lost: bool) -> Result<(JobId, Position), Rejection> {

@@ -193,7 +193,7 @@ impl Log {
     }
 
     /// A batch that some seats sign now.
-    pub fn date(&self, partition: PartitionId, seats: &[u8], statement: Batch) -> Dated<Batch> {
+    pub fn date<T: Statement>(&self, partition: PartitionId, seats: &[u8], statement: T) -> Dated<T> {
         let digest = statement.digest(&self.network);
         let sign = |&seat: &u8| (seat, DatedSignature::new(&self.member(partition, seat), &digest, self.now.time_ms));
         Dated { statement, signatures: seats.iter().map(sign).collect() }

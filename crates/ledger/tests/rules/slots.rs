@@ -115,13 +115,10 @@ fn slots_that_rules_4_left_to_nobody_have_owners_after_the_switch_and_their_last
     let mut log = archiving_under(Rules(4), (4, 4, 4));
     stand_aside(&mut log, 1..4);
     assert_eq!(counts(&log, 4), [512, 0, 0, 0]);
-    let signed_ms = log.now.time_ms;
-    log.wait(1000);
-    assert!(log.state.trusts_count(signed_ms, log.now));
     resolve(&mut log, Resolution::Upgrade { rules: Rules(5), not_before_ms: 0 }, &[0, 1, 2]).unwrap();
     log.network = log.network.clone().under(Rules(5));
     log.end_block_of(0);
-    assert_eq!((owned(&log), log.state.trusts_count(signed_ms, log.now)), (SLOTS, false));
+    assert_eq!(owned(&log), SLOTS);
     assert!((1..4).all(|node| log.state.passed_slots(&key("node", node).public()).is_some_and(|it| it.slots >= 512)));
 }
 
@@ -161,28 +158,94 @@ fn absent_owners_of_over_an_eighth_of_the_slots_lose_them_at_the_draw() {
     assert_eq!((&counts(&log, NODES)[6..], counts(&log, NODES).iter().sum()), (&[0, 0][..], SLOTS));
 }
 
-/// Five of 32 groups lie. All their nodes miss a registration, and so does an honest one. Returns its slots, before and after.
-fn liars_stay_away(nodes: u32) -> (usize, usize) {
+const HONEST: u32 = 31;
+
+fn slots_of(log: &Log, node: u32) -> SlotSet {
+    log.state.slots().of(&key("node", node).public())
+}
+
+/// Says that an absent node is there again.
+fn come_back(log: &mut Log, node: u32) {
+    log.apply(&log.join(node, log.state.position().0)).unwrap();
+    log.end_block_of(0);
+}
+
+/// Five of 32 groups lie. All their nodes miss a registration, and so does an honest one. Also returns the slots that this had.
+fn liars_stay_away(nodes: u32) -> (Log, SlotSet) {
     let mut charter = charter(nodes, 0);
     charter.groups = (0..32).map(|group| key("group", group).public()).collect();
     let (network, grouping) = (Network::new(charter).unwrap(), |node| node % 32);
     let mut log = Log { network, grouping, ..Log::empty(4, 0) }.filled();
     log.state.begin_slots();
     log.go_round();
-    let (honest, lies) = (31, |node: &u32| (8..13).contains(&(node % 32)));
+    let lies = |node: &u32| (8..13).contains(&(node % 32));
     let of_liars =
         |log: &Log| (0..nodes).zip(counts(log, nodes)).filter(|it| lies(&it.0)).map(|it| it.1).sum::<usize>();
-    let before = counts(&log, nodes)[honest as usize];
+    let before = slots_of(&log, HONEST);
     assert!(of_liars(&log) > SLOTS / 8);
-    log.epoch_of((0..nodes).filter(|node| !lies(node) && *node != honest));
+    log.epoch_of((0..nodes).filter(|node| !lies(node) && *node != HONEST));
     log.end_block_of(0);
     assert_eq!(of_liars(&log), 0);
-    (before, counts(&log, nodes)[honest as usize])
+    (log, before)
 }
 
 #[test]
 fn liars_who_stay_away_lose_their_own_slots_and_not_an_honest_absentees() {
-    assert_eq!(liars_stay_away(64), (16, 16));
+    let (log, before) = liars_stay_away(64);
+    assert_eq!((before.count(), slots_of(&log, HONEST)), (16, before));
+}
+
+/// With one node in each group, the log cannot tell it from them.
+#[test]
+fn an_absentee_whose_hour_liars_have_cut_short_has_the_same_slots_again_when_it_returns() {
+    let (mut log, before) = liars_stay_away(32);
+    assert_eq!((slots_of(&log, HONEST).count(), owned(&log)), (0, SLOTS));
+    assert!(log.state.lent_slots(&key("node", HONEST).public()).iter().copied().eq(before.iter()));
+    log.wait(HOUR_MS / 2);
+    come_back(&mut log, HONEST);
+    assert_eq!((before.without(&slots_of(&log, HONEST)).count(), owned(&log)), (0, SLOTS));
+    assert!(log.state.lent_slots(&key("node", HONEST).public()).is_empty() && log.state.survives_encoding());
+}
+
+#[test]
+fn owners_that_restart_together_each_have_their_own_slots_again() {
+    let mut log = archiving();
+    let before = log.state.slots().clone();
+    log.epoch_of(0..5);
+    log.end_block_of(0);
+    assert_eq!(counts(&log, NODES)[5..], [0; 3]);
+    let had = |node| before.of(&key("node", node).public());
+    [7, 5, 6].into_iter().for_each(|node| come_back(&mut log, node));
+    assert!((5..NODES).all(|node| had(node).without(&slots_of(&log, node)).count() == 0));
+}
+
+#[test]
+fn slots_go_back_to_none_that_returns_after_its_hour_or_only_to_leave() {
+    let mut log = archiving();
+    let before = slots_of(&log, 7);
+    log.epoch_of(0..6);
+    log.end_block_of(0);
+    stand_aside(&mut log, [6]);
+    assert!(log.state.lent_slots(&key("node", 6).public()).is_empty() && counts(&log, NODES)[6] == 0);
+    log.wait(HOUR_MS);
+    assert!(log.state.lent_slots(&key("node", 7).public()).is_empty());
+    come_back(&mut log, 7);
+    assert!(before.without(&slots_of(&log, 7)).count() >= 96);
+}
+
+#[test]
+fn slots_go_back_to_no_group_beyond_its_cap() {
+    let mut log = archiving_under(Rules::current(), (13, 20, 20));
+    let cap = Slots::cap(13, 20);
+    log.epoch_of(0..13);
+    log.end_block_of(0);
+    let vouch = log.vouch(19, key("node", 20).public(), Role::Node);
+    let contact = Contact { voucher: vouch.signer, ..log.contact(20, 0).statement };
+    log.apply(&log.announce(vouch, Signed::new(&log.network, &key("node", 20), contact))).unwrap();
+    log.wait(HOUR_MS / 4);
+    assert_eq!(counts(&log, 21)[19..], [0, cap]);
+    come_back(&mut log, 19);
+    assert_eq!(counts(&log, 21)[19..].iter().sum::<usize>(), cap);
 }
 
 #[test]
@@ -237,16 +300,4 @@ fn a_node_that_is_short_of_disk_sheds_slots_and_may_say_so_once_in_each_registra
     say(&mut log, 0, SLOTS as u16).unwrap();
     log.wait(HOUR_MS);
     assert_eq!(counts(&log, NODES), [128; 8]);
-}
-
-mod open_bugs {
-    use super::*;
-
-    /// With one node in each group, its group has as many slots absent as each of the liars'.
-    #[test]
-    #[should_panic(expected = "liars ended its hour")]
-    fn liars_who_stay_away_from_a_small_roster_do_not_end_an_honest_absentees_hour() {
-        let (before, after) = liars_stay_away(32);
-        assert_eq!(before, after, "liars ended its hour");
-    }
 }

@@ -20,8 +20,12 @@ impl Run {
     where
         Entry: From<Resolved<T>>,
     {
+        self.clients.post(self.petition(resolution).into());
+    }
+
+    fn petition<T: Statement>(&self, resolution: T) -> Resolved<T> {
         let sign = |resolved: Resolved<T>, group| resolved.signed_by(&self.nodes.network, group);
-        self.clients.post(self.nodes.founders.groups.iter().fold(Resolved::new(resolution), sign).into());
+        self.nodes.founders.groups.iter().fold(Resolved::new(resolution), sign)
     }
 
     pub(super) fn index_rows(&self, rows: u64) -> Result<(), Violation> {
@@ -43,7 +47,10 @@ impl Run {
     /// Has the groups give up some batches, and takes their trips off the record.
     pub(super) fn give_up_as(&self, partition: &Partition, batches: &Ranges, target: Target) -> Result<(), Violation> {
         let state = &self.nodes.council.current().state;
-        self.resolve(target);
+        match target {
+            Target::Unreadable { .. } => self.clients.give_up_objects(self.petition(target)),
+            _ => self.resolve(target),
+        }
         let entry = self.until("the batches were given up", |now| {
             (state.position().0..=now.position().0).map(Position).find(|&at| !now.exclusions().of(at).is_empty())
         })?;

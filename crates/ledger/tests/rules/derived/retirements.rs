@@ -8,8 +8,7 @@ use ledgerline_ledger::archive::{
 
 use super::tables::{archiving, numbers};
 use super::*;
-use crate::exclusions::{ask, driver, is_excluded};
-use crate::resolutions::resolve;
+use crate::exclusions::{ask, driver, is_excluded, petition};
 use crate::schedule::cancel;
 
 impl Log {
@@ -429,43 +428,31 @@ fn drivers_whose_batches_were_given_up_may_repeat_once_those_are_retired() {
     assert!(log.state.survives_encoding());
 }
 
-/// Honest groups sign only once they have revoked the absent nodes that may have enough fragments. A lying one does not count again.
+/// The last group may keep a petition back until a revoked owner has returned, or a whole copy has been put. No honest member signs then.
 #[test]
-fn signatures_for_an_unreadable_object_do_not_count_once_a_revoked_owner_is_back_but_it_can_void_them_only_once() {
-    let (mut log, _) = retired();
-    (4..12).for_each(|node| _ = log.apply(&log.join(node, 0)).unwrap());
-    log.wait(EPOCH_MS / 4);
-    log.epoch_of(0..7);
-    let away = key("node", 11);
-    resolve(&mut log, Resolution::Withdraw(away.public()), &[3]).unwrap();
-    log.end_block_of(0);
-    let word = Entry::HandedOn(Signed::new(&log.network, &away, log.state.passed_slots(&away.public()).unwrap()));
-    let sign_and_wait = |log: &mut Log| {
-        let target = Target::Unreadable { partition: FIRST, begun_ms: log.now.time_ms, batches: (0..2).into() };
-        log.wait(1000);
-        _ = log.apply(&word);
-        exclude(log, target, 3).map(drop)
-    };
-    assert_eq!([sign_and_wait(&mut log), sign_and_wait(&mut log)], [Err(Rejection::Expired), Ok(())]);
+fn a_petition_for_an_unreadable_object_counts_only_with_a_quorums_fresh_word_on_the_same_batches() {
+    let (mut log, _) = ripe();
+    log.retire(4).unwrap();
+    let target = Target::Unreadable { partition: FIRST, begun_ms: log.now.time_ms, batches: (0..2).into() };
+    let kept_back = petition(&log, target, 3);
+    let word = |log: &Log, seats, batches: Range<u64>| log.date(FIRST, seats, log.first().recount(&batches.into()));
+    let (stale, of_the_last_committee) = (word(&log, ALL, 0..2), log.first().recount(&(0..2).into()));
+    log.wait(SIGNATURE_LIFE_MS + 1);
+    assert_eq!(log.apply(&kept_back.clone().into()), Err(Rejection::TooFewSignatures { given: 0, needed: 3 }));
+    assert_eq!(log.apply(&Entry::Recount(kept_back.clone(), stale)), Err(Rejection::Outdated));
+    log.hand_on();
+    for unfit in [word(&log, &ALL[..2], 0..2), word(&log, ALL, 2..4), log.date(FIRST, ALL, of_the_last_committee)] {
+        assert!(log.apply(&Entry::Recount(kept_back.clone(), unfit)).is_err());
+    }
+    let of_a_minority = petition(&log, kept_back.resolution.clone(), 2);
+    assert!(log.apply(&Entry::Recount(of_a_minority, word(&log, ALL, 0..2))).is_err());
+    log.apply(&Entry::Recount(kept_back.clone(), word(&log, &ALL[..3], 0..2))).unwrap();
+    assert_eq!(log.first().lost, (0..2).into());
+    assert_eq!(log.apply(&kept_back.into()), Err(Rejection::Repeated));
 }
 
 mod open_bugs {
     use super::*;
-
-    /// AR4. The log does not hear of a revoked owner until it has handed on, and a lying group does not count again.
-    #[test]
-    #[should_panic(expected = "given up after its owner came back")]
-    fn signatures_for_an_unreadable_object_do_not_count_while_a_revoked_owner_is_handing_on() {
-        let (mut log, _) = retired();
-        (4..12).for_each(|node| _ = log.apply(&log.join(node, 0)).unwrap());
-        log.wait(EPOCH_MS / 4);
-        log.epoch_of(0..7);
-        resolve(&mut log, Resolution::Withdraw(key("node", 11).public()), &[3]).unwrap();
-        let target = Target::Unreadable { partition: FIRST, begun_ms: log.now.time_ms, batches: (0..2).into() };
-        log.wait(1000);
-        _ = log.apply(&log.join(11, log.state.position().0));
-        assert!(exclude(&mut log, target, 3).is_err(), "given up after its owner came back");
-    }
 
     /// D13. Members name the first 1,024, and the records that name the rest end at the boundary.
     #[test]
