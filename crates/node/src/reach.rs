@@ -21,7 +21,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::blocking;
 
 /// How often a node that has been reached asks again. Several tries may fail before the last signatures are too old.
-const RENEWAL: Duration = Duration::from_millis(Reached::LIFE_MS / 5);
+const RENEWAL_MS: u64 = Reached::LIFE_MS / 5;
 /// The same while the log stands still.
 const SIGHTING: Duration = Duration::from_secs(30);
 /// The pause after a try that has failed.
@@ -51,7 +51,7 @@ async fn heed_registrations(node: &Node, doubt: &Notify) -> Infallible {
 async fn renew(node: &Node, vouch: &Signed<Vouch>, doubt: &Notify) -> Infallible {
     let mut failures = 0;
     loop {
-        node.caught_up().await;
+        let due_ms = node.caught_up().await.tip.moment.time_ms + RENEWAL_MS;
         let found = match configured(node).await {
             Some(address) => reach::check(node.follower(), vouch, address).await,
             None => Reachability::Unknown,
@@ -64,7 +64,13 @@ async fn renew(node: &Node, vouch: &Signed<Vouch>, doubt: &Notify) -> Infallible
         if found != Reachability::Unknown {
             node.reachability.send_replace(found);
         }
-        _ = timeout(if failures == 0 { RENEWAL } else { RETRY.after(failures - 1) }, doubt.notified()).await;
+        // The signatures age by the log's clock, which can leap past this machine's timers.
+        tokio::select! {
+            biased;
+            () = doubt.notified() => {}
+            () = node.replica().until(|now| (now.tip.moment.time_ms >= due_ms).then_some(())) => {}
+            () = sleep(RETRY.after(failures.max(1) - 1)), if failures > 0 => {}
+        }
     }
 }
 

@@ -23,6 +23,8 @@ thread_local! {
     static NOW: Cell<Option<Duration>> = const { Cell::new(None) };
     /// How far the running machine's clock is ahead.
     pub(super) static LEAD: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+    /// How far every clock has leapt.
+    pub(super) static LEAP: Cell<Duration> = const { Cell::new(Duration::ZERO) };
     static COINS: RefCell<Option<Prg>> = const { RefCell::new(None) };
     static TURN: RefCell<Turn> = const { RefCell::new(Turn::Over(None)) };
 }
@@ -76,7 +78,7 @@ pub fn is_simulated() -> bool {
 
 /// The time of day in Unix time, or else the monotonic clock.
 pub fn clock(of_day: bool) -> Option<Duration> {
-    NOW.get().map(|now| now + if of_day { START + LEAD.get() } else { UPTIME })
+    NOW.get().map(|now| now + if of_day { START + LEAD.get() + LEAP.get() } else { UPTIME })
 }
 
 /// The seed's next bytes.

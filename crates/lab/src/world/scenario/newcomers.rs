@@ -1,4 +1,4 @@
-//! Nodes that join in a storm.
+//! Nodes that are there, and might be taken for absent.
 
 use std::time::Duration;
 
@@ -14,6 +14,14 @@ impl Scenario {
         scenario.load(2, 5);
         scenario.at(SECOND * 10, [Step::DelayContacts(SECOND * 17), Step::Decimate(1), Step::Start(FOUNDERS)]);
         scenario.at(SECOND * 10, [Step::AwaitAbsences, Step::CheckAttendance, Step::DelayContacts(Duration::ZERO)]);
+        scenario
+    }
+
+    /// The registration opens at once, when every node's proof of its reach has just expired.
+    pub(super) fn leaping_clocks() -> Self {
+        let mut scenario = Self::calm(4, vec![HOME_LINE; FOUNDERS], SECOND * 3600);
+        let leap = [Step::Decimate(1), Step::SetAllClocksAhead(SECOND * 7200)];
+        scenario.at(SECOND, leap.into_iter().chain([Step::AwaitAbsences, Step::CheckAttendance]));
         scenario
     }
 }
