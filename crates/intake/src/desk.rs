@@ -142,7 +142,7 @@ impl Desk {
 
     async fn open_in_turn(self: &Arc<Self>, offer: Offer) -> Result<Piece, Fate> {
         let (desk, opener) = (self.clone(), self.openers.clone().acquire_owned().await);
-        blocking(move || (desk.open(offer), opener).0).await.map_err(Fate::Refused)
+        blocking(move || (desk.open(offer), opener).0).await
     }
 
     /// Waits until a piece can be taken.
@@ -181,17 +181,17 @@ impl Desk {
     }
 
     /// Makes every check that needs only the offer, and opens its parcel.
-    fn open(&self, offer: Offer) -> Result<Piece, Refusal> {
+    fn open(&self, offer: Offer) -> Result<Piece, Fate> {
         let Offer { enrolment, manifest, piece, tags, dealing, parcel, .. } = offer;
         let (seat, network) = (&self.seat, self.seat.node.network());
         if enrolment.driver != manifest.driver || enrolment.verify(network).is_err() {
-            return Err(Refusal::NotEnrolled);
+            return Err(Refusal::NotEnrolled.into());
         } else if seat.node.replica().current().state.exclusions().is_revoked(&manifest.driver) {
-            return Err(Refusal::Revoked);
+            return Err(Refusal::Revoked.into());
         } else if manifest.rows() > MAX_ROWS || manifest.elements(&seat.format) > LARGE_ROOM {
-            return Err(Refusal::TooLarge);
+            return Err(Refusal::TooLarge.into());
         } else if (dealing.driver, dealing.manifest) != (manifest.driver, manifest.of_piece(piece)) {
-            return Err(Refusal::Forged);
+            return Err(Refusal::Forged.into());
         }
         let tags_fit = match piece {
             0 => tags.len() == manifest.rows() * TAG_BYTES && Manifest::hash_tags(&tags) == manifest.tags,
@@ -200,7 +200,7 @@ impl Desk {
         let elements = manifest.pieces(&seat.format).nth(piece as usize);
         let elements =
             elements.filter(|_| tags_fit && manifest.is_well_formed(&seat.format)).ok_or(Refusal::Misshapen)?;
-        let secret = &seat.keys.as_ref().ok_or(Refusal::DiskFailed)?.epoch;
+        let secret = &seat.keys.as_ref().ok_or(Fate::Unknown)?.epoch;
         let shares = dealing.unpack(&network.id(), &seat.committee, elements.len(), seat.place, secret, &parcel);
         let shares = shares.map_err(|error| match error {
             UploadError::Forged => Refusal::Forged,
@@ -210,7 +210,7 @@ impl Desk {
         self.check_space(&manifest)?;
         let shares = self.spill_store.stow(shares);
         if self.spill_store.overflows() {
-            return Err(Refusal::DiskFull);
+            return Err(Refusal::DiskFull.into());
         }
         Ok(Piece { index: piece as usize, papers: Papers { manifest, tags, dealings: Vec::new() }, dealing, shares })
     }
@@ -225,10 +225,10 @@ impl Desk {
     }
 
     /// Refuses while the disk still has room for the log, without which a node could not even say why it stopped.
-    fn check_space(&self, manifest: &Manifest) -> Result<(), Refusal> {
-        let free = self.seat.node.free_bytes().map_err(|_| Refusal::DiskFailed)?;
+    fn check_space(&self, manifest: &Manifest) -> Result<(), Fate> {
+        let free = self.seat.node.free_bytes().map_err(|_| Fate::Unknown)?;
         let needed = RESERVE + (manifest.elements(&self.seat.format) * size_of::<Fp>()) as u64;
-        (free >= needed).then_some(()).ok_or(Refusal::DiskFull)
+        (free >= needed).then_some(()).ok_or(Refusal::DiskFull.into())
     }
 
     /// Waits in line, which slows a bulk load to the committee's pace.

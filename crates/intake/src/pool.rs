@@ -403,6 +403,11 @@ impl Pool {
         }
         self.refused.truncate(REFUSALS_KEPT - 1);
         self.refused.push_front((pooled.papers.manifest.digest(), refusal));
+        self.forget(pooled);
+    }
+
+    /// Drops an upload, which may be offered again.
+    pub(crate) fn forget(&mut self, pooled: &Pooled) {
         self.retain(|entry| entry.whole().is_none_or(|whole| whole.name != pooled.name));
     }
 

@@ -238,12 +238,17 @@ async fn stage(desk: &Desk, number: u64, name: Digest, tested: Tested) -> Option
     let write = move || {
         seat.stage(Bid::Batch(number), name, &papers, &contents).map(|()| papers.iter().map(Papers::listing).collect())
     };
-    let refuse = |error: &Error| {
+    let let_go = |error: &Error| {
         tracing::error!(%error, number, "cannot write a batch");
-        let refusal = if matches!(error, Error::Full) { Refusal::DiskFull } else { Refusal::DiskFailed };
-        desk.pool.send_modify(|pool| valid.iter().for_each(|pooled| pool.refuse(pooled, refusal, Instant::now())));
+        desk.pool.send_modify(|pool| {
+            valid.iter().for_each(|pooled| match error {
+                Error::Full => pool.refuse(pooled, Refusal::DiskFull, Instant::now()),
+                // Its driver offers it again, until the disk has recovered or the member has been replaced.
+                _ => pool.forget(pooled),
+            })
+        });
     };
-    blocking(write).await.inspect_err(refuse).ok()
+    blocking(write).await.inspect_err(let_go).ok()
 }
 
 async fn until(moment: Option<Instant>) {

@@ -311,6 +311,8 @@ pub struct Health {
     pub keeps_fragments: bool,
     /// Whether its disk has anything of a term on the council.
     pub keeps_council_key: bool,
+    /// Whether it has failed to write the last batch that it tried to.
+    pub fails_to_write: bool,
     /// Bytes that it has sent since it started, the council's own links aside.
     pub sent: u64,
     /// Bytes that it has received, likewise.

@@ -86,6 +86,11 @@ impl Ailments {
         spells.iter().filter(|(_, spell)| spell.last - spell.first >= self.grace).map(|(&duty, _)| duty).collect()
     }
 
+    /// Whether some seat's last try at writing a sharing has failed.
+    pub fn fails_to_write(&self) -> bool {
+        lock(&self.spells).keys().any(|duty| matches!(duty, Duty::Stage(_)))
+    }
+
     /// Waits for the next failure.
     pub async fn failure(&self) {
         self.failed.notified().await;

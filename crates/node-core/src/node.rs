@@ -291,6 +291,7 @@ impl Node {
             keeps_shares: tenure::is_on_disk(&self.folder),
             keeps_fragments: self.keeps_fragments.load(Relaxed),
             keeps_council_key: council::is_on_disk(&self.folder),
+            fails_to_write: self.ailments.fails_to_write(),
             sent: traffic.sent,
             received: traffic.received,
             lag_ms: 0,

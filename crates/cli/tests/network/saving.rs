@@ -202,8 +202,9 @@ fn a_wiped_member_signs_at_once_and_knows_what_was_sent_before() {
     assert_eq!(network.totals(), totals(&rows));
 }
 
+/// P92. It used to be refused.
 #[test]
-fn disks_that_cannot_be_written_refuse_the_contribution_and_it_is_saved_once_they_can() {
+fn a_contribution_waits_for_disks_that_cannot_be_written_and_says_so() {
     let network = up("--nodes 4 --committee 4");
     let (first, second) = (network.synthesize(20, 1), as_one_driver(network.synthesize(20, 2)));
     network.load(&first).ok();
@@ -211,13 +212,19 @@ fn disks_that_cannot_be_written_refuse_the_contribution_and_it_is_saved_once_the
     let bids = [0, 1, 2, 3].map(|index| seat(index).join("bids"));
     eventually("no member has a bid", || bids.iter().all(|bids| fs::read_dir(bids).unwrap().count() == 0));
     bids[..2].iter().for_each(|bids| fs::remove_dir_all(bids).and_then(|()| fs::write(bids, "")).unwrap());
-    let ran = network.load(&second);
-    ran.fails(3, "the disk cannot be written");
-    assert!(ran.lines[0]["error"].is_string());
+    let waiting = network.begin("load", &second);
+    let failures = |index| fs::read_to_string(network.log(index)).unwrap().matches("cannot write a batch").count();
+    eventually("both disks have failed, and been tried again", || failures(0) > 1 && failures(1) > 1);
+    let file = network.file(&second);
+    eventually("an impatient driver is told why", || {
+        let ran = network.run(&["load", file.to_str().unwrap(), "--timeout", "1s"]);
+        assert_eq!(ran.code, Some(4), "{ran:#?}");
+        ran.stderr.contains("disks cannot be written")
+    });
     assert_eq!(network.totals(), totals(&first));
 
     bids[..2].iter().for_each(|bids| fs::remove_file(bids).and_then(|()| fs::create_dir_all(bids)).unwrap());
-    network.load(&second).ok();
+    assert!(waiting.wait_with_output().unwrap().status.success());
     assert_eq!(network.totals(), totals(first.iter().chain(&second)));
     let has_staged = |index| {
         let mut files = fs::read_dir(seat(index).join("shares")).unwrap();

@@ -71,6 +71,10 @@ pub enum Holdup {
     )]
     Behind { partition: PartitionId, abreast: usize, needed: usize },
     #[error(
+        "only {writing} members of partition {partition} can save trips, and {needed} must; the others' disks cannot be written"
+    )]
+    Disks { partition: PartitionId, writing: usize, needed: usize },
+    #[error(
         "as far as the log shows, only {holding} members of partition {partition} that hold its trips are left, and it takes \
          {needed} honest ones to rescue them; {outlook}"
     )]
@@ -155,7 +159,7 @@ impl Client {
                 // A committee that has just taken its seat gets its last batches in a moment. Only a running job waits for that.
                 let is_hindered = !is_queued || !partition.in_doubt(current.state.roster()).is_empty();
                 let rescue = job.and(Backlog::of(partition)).filter(|_| is_hindered).map(Holdup::Rescue);
-                match self.lacks_members(partition).await {
+                match self.lacks_members(partition, job.is_none()).await {
                     quorum @ Some(Holdup::Quorum { .. }) => quorum,
                     other => rescue.or(other),
                 }
@@ -179,24 +183,26 @@ impl Client {
     }
 
     /// Probes a sitting committee until 2t+1 members have shown that they could work, or else says what they are short of.
-    async fn lacks_members(&self, partition: &Partition) -> Option<Holdup> {
+    async fn lacks_members(&self, partition: &Partition, must_write: bool) -> Option<Holdup> {
         let given = Ranges::from(0..partition.extent.batches).without(partition.unshared());
         let (holders, needed) = (partition.holders_of_all(&given), partition.committee.quorum());
         let members = partition.committee.members.iter().enumerate();
         let mut probes =
             FuturesUnordered::from_iter(members.map(async |(seat, it)| (seat, self.probe(it.id, DIALLING).await)));
-        let (partition, mut answering, mut holding, mut abreast) = (partition.id, 0, 0, 0);
-        while abreast < needed {
+        let (partition, mut answering, mut holding, mut abreast, mut writing) = (partition.id, 0, 0, 0, 0);
+        while abreast < needed || must_write && writing < needed {
             match probes.next().await {
                 Some((seat, Some(health))) => {
                     answering += 1;
                     holding += usize::from(holders.contains(seat));
                     abreast += usize::from(holders.contains(seat) && is_fresh(health.tip));
+                    writing += usize::from(!health.fails_to_write);
                 }
                 Some((_, None)) => {}
                 None if answering < needed => return Some(Holdup::Quorum { partition, answering, needed }),
                 None if holding < needed => return Some(Holdup::Holders { partition, holding, needed }),
-                None => return Some(Holdup::Behind { partition, abreast, needed }),
+                None if abreast < needed => return Some(Holdup::Behind { partition, abreast, needed }),
+                None => return Some(Holdup::Disks { partition, writing, needed }),
             }
         }
         None

@@ -149,7 +149,7 @@ impl Clients {
             let outcome = loop {
                 match courier.contribute(&mut driver, trips.clone()).await {
                     // That is a fair answer once calls have been made to fail, but the trips must be saved in the end.
-                    Err(ContributeError::Refused(Refusal::DiskFull | Refusal::DiskFailed)) if failures::count() > 0 => {
+                    Err(ContributeError::Refused(Refusal::DiskFull)) if failures::count() > 0 => {
                         tokio::time::sleep(RESEND).await;
                     }
                     outcome => break outcome.map(|receipt| receipt.position),

@@ -54,7 +54,7 @@ pub struct AwaitSaved {
 pub enum Fate {
     /// The member has taken the piece that was offered or, if asked, has the whole upload waiting for a batch.
     Held,
-    /// It has not, for it has restarted, is behind or has no room. It may take the upload if that is offered again.
+    /// It has not, for it has restarted, is behind, has no room or failed to write it. It may take the upload if that is offered again.
     Unknown,
     /// The driver's upload of that sequence number, this one or another, is already saved.
     Spent {
@@ -65,6 +65,12 @@ pub enum Fate {
     Refused(Refusal),
     /// The driver's upload of that sequence number is saved and retired. The key table's directory shows that.
     Archived,
+}
+
+impl From<Refusal> for Fate {
+    fn from(refusal: Refusal) -> Self {
+        Self::Refused(refusal)
+    }
 }
 
 /// Why a member will not save an upload.
@@ -87,8 +93,6 @@ pub enum Refusal {
     Invalid,
     #[error("the disk is full")]
     DiskFull,
-    #[error("the disk cannot be written")]
-    DiskFailed,
     #[error("the driver has saved as much as one driver may: {DRIVERS_ROWS} rows, or {DRIVERS_UPLOADS} uploads")]
     OverQuota,
     #[error("the driver's enrolment has been revoked")]
