@@ -217,10 +217,16 @@ impl Drop for Cooperative {
 
 /// Waits for a condition.
 #[track_caller]
-pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
+pub fn eventually(what: &str, holds: impl FnMut() -> bool) {
+    within(DEADLINE, what, holds);
+}
+
+/// The same for what takes minutes by design.
+#[track_caller]
+pub fn within(deadline: Duration, what: &str, mut holds: impl FnMut() -> bool) {
     let start = Instant::now();
     while !holds() {
-        assert!(start.elapsed() < DEADLINE, "it never came true that {what}");
+        assert!(start.elapsed() < deadline, "it never came true that {what}");
         std::thread::sleep(Duration::from_millis(50));
     }
 }

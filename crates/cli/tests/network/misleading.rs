@@ -22,7 +22,7 @@ use tokio::runtime::Runtime;
 use tokio::sync::mpsc::UnboundedReceiver;
 
 use crate::books::{Books, await_full_strength, holders, wipe_and_restart};
-use crate::harness::{Cooperative, DEADLINE, eventually, in_time};
+use crate::harness::{Cooperative, DEADLINE, eventually, in_time, within};
 
 /// One committee of all the nodes.
 fn committee_of(size: usize, grace: &str) -> Cooperative {
@@ -473,8 +473,8 @@ fn with_slighters(grace: &str, withholds: bool) -> (Cooperative, Runtime) {
     (network, runtime)
 }
 
-fn await_seven_holders(network: &Cooperative, handoffs: u64) {
-    eventually("there are seven holders", || {
+fn await_seven_holders(network: &Cooperative, handoffs: u64, deadline: Duration) {
+    within(deadline, "there are seven holders", || {
         let partition = &network.status()["partitions"][0];
         partition["handoffs"] == handoffs && holders(network, partition).len() == 7
     });
@@ -485,21 +485,22 @@ fn an_empty_disk_is_topped_up() {
     let (network, _liars) = with_slighters("1h", false);
     wipe_and_restart(&network, 0);
     await_top_up(&network);
-    await_seven_holders(&network, 0);
+    await_seven_holders(&network, 0, DEADLINE);
 }
 
 #[test]
 fn a_handoff_reaches_every_member_though_parcels_are_late() {
     let (network, _liars) = with_slighters("20s", false);
     replace_node_0(&network);
-    await_seven_holders(&network, 1);
+    await_seven_holders(&network, 1, DEADLINE);
 }
 
+/// Each leader takes five timeouts to find out each liar, and a busy machine lengthens those. So the simulator's test bounds the time.
 #[test]
 fn a_handoff_reaches_every_member_though_parcels_are_withheld() {
     let (network, _liars) = with_slighters("20s", true);
     replace_node_0(&network);
-    await_seven_holders(&network, 1);
+    await_seven_holders(&network, 1, 3 * DEADLINE);
 }
 
 /// Nodes 1 to t are passed over while they restart, and node 0 then loses its disk. The other honest members
