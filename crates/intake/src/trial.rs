@@ -61,7 +61,8 @@ pub(super) async fn test_large_uploads(desk: Arc<Desk>, tasks: Arc<Tasks>) {
         follow_pool(&desk, &mut trials);
         for (name, trial) in &mut trials {
             let t = desk.seat.committee.t();
-            let (vouched, awaited) = (claims.borrow().vouched(name, t), claims.borrow().awaited(name, t));
+            let vouched = claims.borrow().vouched(name, t);
+            let awaited = claims.borrow().awaited(name, t);
             trial.advance(&desk, vouched);
             trial.stand_by(&desk, &tasks, awaited);
         }

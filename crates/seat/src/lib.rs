@@ -481,7 +481,8 @@ impl Seat {
             records.iter().for_each(|record| index.apply(|tenure| self.is_own(tenure), record));
             partition.into_iter().for_each(|partition| index.spend_pages(current.state.position(), partition));
         });
-        let read = Read { start: self.index.borrow().start(), batches: self.index.borrow().end(), ..read };
+        let start = self.index.borrow().start();
+        let read = Read { start, batches: self.index.borrow().end(), ..read };
         let settled = self.settle(lock(&self.settling));
         self.note(Duty::Commit, !matches!(settled, Err(Error::Full | Error::Io(_) | Error::Unavailable(_))));
         let failure = settled.err().filter(|error| !matches!(error, Error::Erased));
