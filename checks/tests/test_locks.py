@@ -11,7 +11,7 @@ def test_no_statement_borrows_one_value_twice():
     """A guard that has no name lives to the end of its statement."""
     borrows, twice = 0, []
     for path in CRATES.glob("*/src/**/*.rs"):
-        for statement in re.split(r"[;{}]\n", path.read_text()):
+        for statement in re.split(r"[;{}]\n|=>", path.read_text()):
             borrowed = BORROW.findall(statement)
             borrows += len(borrowed)
             if len(set(borrowed)) < len(borrowed):

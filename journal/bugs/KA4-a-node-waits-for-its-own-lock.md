@@ -9,7 +9,7 @@
 **Cause.** One statement borrowed the watched claims twice, and the first guard lived to its end. A writer that queued between the two kept the second reader out, and waited for the first.
 The simulator has one thread, so it cannot show that.
 
-**Fix.** Each borrow has its own statement. A seat's index was read in the same way, and is mended too. We read every other place that keeps such a guard, and found no second borrow of the same value.
+**Fix.** Each borrow has its own statement. A seat's index was read in the same way, and is mended too. A reading of the places that keep such a guard found no other, but did not follow every call.
 
 **Test.** `checks/tests/test_locks.py` finds both statements in the source as it was. It does not see a second borrow inside a call.
 
