@@ -14,6 +14,7 @@ those that are open, and [an earlier table](../earlier-figures.md#what-the-fixes
 - [AS7. The time zones are out of date](AS7-old-time-zones.md)
 - [MD3. A withdrawal's notice loses its date in the archive](MD3-a-retired-notice-has-no-date.md)
 - [PY2 to PY4. What the tests of links and of totals leave, and what they cost](PY2-PY4-what-the-test-of-links-leaves.md)
+- [KA1. Jobs wait while pauses go round](KA1-pauses-that-go-round.md)
 
 ## Partly fixed
 
@@ -78,6 +79,10 @@ those that are open, and [an earlier table](../earlier-figures.md#what-the-fixes
 - [FS9. A lost or passed-over member has chunks repeat their earlier rounds](FS9-lost-crews.md)
 - [SC1, SC4, FS8. A committee fell back though nobody had lied](SC1-SC4-FS8-falling-back-for-nothing.md)
 - [FS3, FS4, FS7. Rescues crawled, and top-ups waited behind them](FS3-FS4-FS7-repairs-that-crawled.md)
+- [AR12. A liar kept a lost object from being given up](AR12-claims-keep-a-lost-object.md)
+- [PG60 to PG66. The researcher's page, on series and on jobs that are open](PG60-PG66-the-researchers-page.md)
+- [ST5, ST6, PG65. Studies that another had left nothing to](ST5-ST6-PG65-studies-that-others-forestall.md)
+- [TS4. A test gave withholding dealers less time than the design does](TS4-a-deadline-below-the-designs-own.md)
 
 ## Fixed
 
@@ -457,3 +462,10 @@ those that are open, and [an earlier table](../earlier-figures.md#what-the-fixes
 - [TS2. A line that is narrow for good was sounded for ever](TS2-sounding-for-ever.md)
 - [TS3. While the log stood still, a member that could not say what it had was called a holder](TS3-a-holder-that-cannot-say.md)
 - [RP2. A top-up stood still while two holders had no link](RP2-holders-that-lose-their-link.md)
+- [AR5. Liars who stayed away made an honest node's restart cost what a death does](AR5-slots-go-back.md)
+- [KA4. A node hung for good amid large uploads](KA4-a-node-waits-for-its-own-lock.md)
+- [P92, FT1. An upload was refused for a failed sync](P92-uploads-refused-for-a-failed-sync.md)
+- [RG1. Nodes missed a registration after the log's clock had leapt](RG1-proofs-of-reach-outlived-by-a-leap.md)
+- [ST2. An added city ended a series that it did not change](ST2-an-added-city-ends-a-series.md)
+- [ST7. `--explain` advised a bound that a study may not have](ST7-advice-that-is-refused.md)
+- [ST8. Python answered and exported a study that was refused in full](ST8-python-exports-a-refusal.md)
