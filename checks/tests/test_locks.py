@@ -1,4 +1,4 @@
-"""KA4. A watched value's lock lets no reader past a waiting writer, so a thread that reads it twice over can wait for itself."""
+"""KA4. A watched value lets no reader past a waiting writer, so a thread that borrows it twice can wait for itself."""
 
 import re
 from pathlib import Path
