@@ -153,6 +153,7 @@ def argyle(folder: Path, city: City, work: list[Offer]) -> Written:
 
 def of_notes(city: City) -> list[Answer]:
     return [
+        Answer("--set=shared_time=yes", "^These trips overlap", "yes"),
         zone_of(city),
         setting("city", "City", city.slug),
         setting("platform", "App", "doordash"),

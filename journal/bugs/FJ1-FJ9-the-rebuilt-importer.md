@@ -1,6 +1,6 @@
 # FJ1 to FJ9. The rebuilt importer dropped money, overrode a no, and refused clean files
 
-**Status:** FJ7 and FJ8 are partly fixed. The rest are fixed.
+**Status:** fixed
 
 **Found by.** A test of the rebuilt importer, against [its rules](../nothing-on-a-guess.md).
 
@@ -22,10 +22,11 @@
 - FJ1: hashing one order's pay into the tag. By the rules of sifting, two new trips against one saved trip would still not be a pair. Giving the like's start as one of `other_starts` could leave a new trip out unasked, where `rereadings` only ever asks.
 - FJ6: a no that always stops every carried date. One gap in a long file would then ask for hundreds of cells. So a no is about the rows in question if there are any, or were before the driver dated them.
 
-**Still open.**
+**Mended later.**
 
-- FJ7: an offset of the city's other season passes, since some programs write one all year beside the right time. Argyle's addresses are not held to the city.
-- FJ8: a title that is asked about cannot be corrected with `--cell`, only in the file.
+- FJ7: an offset of the city's other season passed, since some programs write one all year beside the right time. Asking for the zone would have left those no right answer, so `other_season` offers both readings.
+- FJ7: Argyle's addresses were not held to the city. `other_state` asks about each row with both ends away. A question about the column, as in notes, could only have been ignored, since nobody edits that export.
+- FJ8: a title could not be corrected with `--cell`, since only its words were kept. Its cells now are too.
 
 **Test.** `crates/trips/tests/notes/unseen.rs`, whose ten tests of fixes all failed before. `web/test/overlaps.test.ts` has FJ1 on a network, where no trip was asked about before.
 A test of the command gave Chicago's ZIP codes for trips in Boston, and now gives Boston's.

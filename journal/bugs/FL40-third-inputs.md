@@ -33,6 +33,6 @@
 In notes, a remark in unknown words within a column of names passes, such as "Ann (3 extra)". [FL43](FL43-nights-headings-and-stacks.md) has a try at that, and the fix for a dated row of averages.
 One service for several apps was [fixed later](FL42-one-service-for-all-apps.md). A title such as "Driving in Sterling" reads like "Figures in sterling", and still refuses its file.
 
-That was looked at again, and stays. The only refusal that needs no list of words is of every further column with few words or with decimals. That would refuse a column of drivers' languages or ratings, which programs have been promised that `load` passes over.
+That was looked at again, and stays. The only refusal that needs no list of words is of every further column with few words or with decimals. That would refuse a column of drivers' languages or ratings, which programs have been promised that `load` passes over. It was [built in the end](FL16-columns-of-unknown-words.md), for unknown headings alone.
 
 **The title, later.** Sterling, Canadian and Rand are now towns if they have a capital, and the line either places them (", VA", "County") or has no word of money. "Earnings in Sterling" is still refused. The test is in `crates/trips/tests/notes/columns.rs`.

@@ -104,6 +104,11 @@ pub struct Traits {
     pub is_platform_told: bool,
     /// Whether it is from the driver's own notes, where a date may be mistyped.
     pub is_typed: bool,
+    /// Whether it is from Ledgerline's own columns, which the driver has completed.
+    pub is_own: bool,
+    /// The driver's word on whether it was driven during the saved trips that it overlaps.
+    #[serde(skip)]
+    pub is_at_once: Option<bool>,
     /// The seconds from its start to the other times of its row that another reading may have taken for the start.
     pub other_starts: Vec<i64>,
     /// The seconds from its start to where other answers about the clock and the dates would have put it.

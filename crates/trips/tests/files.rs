@@ -438,13 +438,34 @@ fn lines_that_end_in_a_bare_carriage_return_are_not_taken_for_one_header() {
     assert_eq!(csv(noted).unwrap().check().unwrap().rows, 1);
 }
 
-mod open_bugs {
-    use super::*;
-
-    /// FL16. It looks like any further column of a few words, which `load` promises to pass over.
-    #[test]
-    #[should_panic(expected = "it is saved")]
-    fn a_status_in_unknown_words_refuses_a_load() {
-        assert!(with_extra("ergebnis", ["fertig", "abgebrochen"]).and_then(Reader::check).is_err(), "it is saved");
+#[test]
+fn a_further_column_whose_heading_is_not_known_must_set_no_row_apart_and_hold_no_amount() {
+    for (column, values) in [
+        ("ergebnis", ["fertig", "abgebrochen"]),
+        ("ergebnis", ["", "abgebrochen"]),
+        ("ergebnis", ["abgebrochen", ""]),
+        ("wynik", ["A", "B"]),
+        ("geliefert", ["1", "0"]),
+        ("geliefert", ["true", "false"]),
+        ("trinkgeld", ["0", "1.50"]),
+        ("trinkgeld", ["150", "150"]),
+        ("napiwek", ["", "2 zl"]),
+        ("rueckgabe", ["", "2024-03-01T17:31:00-05:00"]),
+    ] {
+        assert!(complaint(with_extra(column, values)).contains(column), "{values:?}");
+        assert_eq!(with_extra(column, values).unwrap().ignoring(&[column.into()]).check().unwrap().rows, 2);
     }
+    for (column, values) in [
+        ("quelle", ["app", "app"]),
+        ("trinkgeld", ["0", ""]),
+        ("fahrt", ["8812345", "8812399"]),
+        ("fahrt", ["tr-1041", "tr-1077"]),
+        ("erfasst", ["2024-03-01T17:31:00-05:00", "2024-03-02T09:00:00-05:00"]),
+        ("rating", ["4.5", "5"]),
+        ("pickup_zone", ["Loop", "Uptown"]),
+        ("source_file", ["a.csv", "b.csv"]),
+    ] {
+        assert_eq!(with_extra(column, values).and_then(Reader::check).map(|it| it.rows).ok(), Some(2), "{column}");
+    }
+    assert_eq!(csv(format!(",{HEADER}\n0,{ROW}\n1,{ROW}")).unwrap().check().unwrap().rows, 2);
 }

@@ -114,6 +114,10 @@ export class Diary {
 
 export function datesOnce(diary: Diary) {
   for (const day of diary.days) day.slice(1).forEach(({ cells }) => (cells.Date = ""));
+  const hasDinner = (day: Line[]) => +day.at(-1)!.trip!.start - +day[0].trip!.start > 300 * MINUTE_MS;
+  const isFollowed = ([{ trip }]: Line[]) => diary.trips.some((it) => iso(it.start) === iso(later(trip!.start, 1440)));
+  // Such a dinner may as well be the next day's.
+  if (diary.days.some((day) => hasDinner(day) && !isFollowed(day))) diary.answers.date_above = "yes";
 }
 
 export function ranges(diary: Diary) {

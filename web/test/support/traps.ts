@@ -86,10 +86,11 @@ export const TRAPS: Record<string, Trap> = {
       datesOnce(diary);
       const { start } = second[0].trip!;
       second[0].cells.Date = "";
+      diary.answers.date_above = "no";
+      if (diary.dice.chance(0.2)) return;
       if (diary.dice.chance(0.3)) return diary.write("Day", (it) => named(it.start, { weekday: "short" }));
       const signs = [{ Time: iso(start) }, { Miles: named(start, {}) }, {}];
       diary.insertAfter(first.at(-1)!, { cells: diary.dice.pick(signs) as Record<string, string> });
-      diary.answers.date_above = "no";
     },
   },
   "a night trip under an afternoon": {
@@ -99,6 +100,7 @@ export const TRAPS: Record<string, Trap> = {
       const last = day.at(-1)!;
       last.trip!.start = later(new Date(iso(last.trip!.start)), 26 * 60 + diary.dice.below(180));
       last.cells.Time = twelve(last.trip!.start);
+      diary.answers.date_above = "no";
     },
   },
   "a corrected cell": {

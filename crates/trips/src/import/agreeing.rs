@@ -63,6 +63,17 @@ pub fn contradicted(table: &Table, recipe: &Recipe, column: &str) -> Option<&'st
     differs.then_some("city")
 }
 
+/// Whether an app's record has both its ends in states that a city's drivers do not work in.
+pub fn is_in_other_state(table: &Table, recipe: &Recipe, row: &Row, city: &str) -> bool {
+    let is_away = |column: &String| {
+        let address = table.cell(row, column);
+        // With no town before it, Washington is one.
+        let state = state_in(address).filter(|&code| address.matches(',').count() > 1 || address.contains(code))?;
+        Some(!STATES.cities.get(usual_name("city", city)?)?.contains(state))
+    };
+    recipe.address_columns.as_ref().is_some_and(|ends| ends.iter().all(|it| is_away(it) == Some(true)))
+}
+
 /// Whether it begins with a house's number.
 fn is_street(cell: &str) -> bool {
     cell.starts_with(|it: char| it.is_ascii_digit())
@@ -153,7 +164,7 @@ fn days_of(table: &Table, recipe: &Recipe, row: &Row) -> Option<impl Iterator<It
     Some(std::iter::once(date).chain(date.pred_opt().filter(|_| is_early)))
 }
 
-fn date_of(recipe: &Recipe, text: &str) -> Option<NaiveDate> {
+pub fn date_of(recipe: &Recipe, text: &str) -> Option<NaiveDate> {
     let noon = format!("{} 12:00", date_in(&as_meant(recipe, text)));
     Some(timestamp(&noon, recipe.date_order(), Hint::Zone("UTC")).ok()?.local().date())
 }

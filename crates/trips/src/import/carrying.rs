@@ -6,9 +6,12 @@ use super::consent::{Consent, Inference};
 use super::nights::{self, LONGEST_PAUSE_S};
 use super::table::Row;
 use super::twelve_hours::{NOON_S, first_hour, from_hour};
-use super::{Recipe, Said, Table};
+use super::{Recipe, Said, Table, agreeing};
 use crate::text::clock::{date_in, is_dateless, time_of_day};
 use crate::text::words::looks;
+
+/// A start that is so long after the last is another shift's, which may have been on another day.
+const NEW_SHIFT_S: i64 = 3 * 3600;
 
 /// A row without a date, and the last one above it.
 struct Undated {
@@ -26,12 +29,14 @@ struct Day<'a> {
     last_start: Option<i64>,
     is_broken: bool,
     is_night: bool,
+    /// Whether the next date leaves room for a day that has none.
+    has_room: bool,
 }
 
 /// Dates the rows that a date heads, if many have none and no date is written twice running.
 ///
-/// A date that heads an unbroken run of rows, whose clock only goes forward, is the file's own word for them all. A gap, a line of words or
-/// a total in the run takes the driver's. Past a sign of another day, the rows stay as they are.
+/// A date is the file's own word for the unbroken shift that it heads, and for later ones if the next date is the next day's. A gap, a
+/// line of words or a total takes the driver's. Past a sign of another day, the rows stay as they are.
 pub fn dates_down(table: &mut Table, recipe: &Recipe, said: &Said, consent: &Consent) {
     let dates = recipe.fields.get("started_on").filter(|it| it.value.is_none());
     let Some(at) = dates.and_then(|it| table.find(it.column.as_ref()?)) else { return };
@@ -97,18 +102,21 @@ fn undated(table: &Table, recipe: &Recipe, at: usize) -> Vec<Undated> {
 
     let is_trip = |row: &Row| table.row(row.place.row).is_some();
     let (mut day, mut above, mut found) = (None, 0, Vec::new());
+    let mut dates = dates.into_iter().map(|it| agreeing::date_of(recipe, it)).peekable();
     for row in lines {
         let follows = std::mem::replace(&mut above, row.place.row) + 1 == row.place.row;
         if !is_bare(row) {
             let date = Some(date_in(row.cells.get(at))).filter(|it| looks(it, "digit"));
-            day = date.map(|date| Day { date, last_start: start(row), is_broken: false, is_night: false });
+            let own_and_next = dates.next().flatten().zip(dates.peek().copied().flatten());
+            let has_room = own_and_next.is_none_or(|(own, next)| (next - own).num_days().abs() != 1);
+            day = date.map(|date| Day { date, last_start: start(row), is_broken: false, is_night: false, has_room });
             continue;
         }
         day.take_if(|_| !is_trip(row) && row.cells.texts().any(|it| looks(it, "names_a_day")));
         let step = day.as_ref().and_then(|it| Some(start(row)? - it.last_start?)).unwrap_or(0);
         day.take_if(|_| step < 0 && step + 2 * NOON_S >= LONGEST_PAUSE_S && !is_backward);
         let Some(day) = &mut day else { continue };
-        day.is_broken |= !follows || !is_trip(row) || is_backward;
+        day.is_broken |= !follows || !is_trip(row) || is_backward || day.has_room && step >= NEW_SHIFT_S;
         day.is_broken |= row.cells.texts().any(|it| names_another_day(it, day.date));
         day.is_night |= step < 0;
         day.last_start = start(row).or(day.last_start);

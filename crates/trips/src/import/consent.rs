@@ -16,9 +16,12 @@ use super::Read;
 pub enum Inference {
     Year,
     DateAbove,
+    YearAbove,
     AppAbove,
     CityAbove,
+    OtherState,
     CityClock,
+    OtherSeason,
     Parcels,
     CashOnTop,
     NoSurge,
@@ -27,9 +30,23 @@ pub enum Inference {
 }
 
 impl Inference {
-    pub const ALL: [Self; 10] = {
+    pub const ALL: [Self; 13] = {
         use Inference::*;
-        [Year, DateAbove, AppAbove, CityAbove, CityClock, Parcels, CashOnTop, NoSurge, Copies, SharedTime]
+        [
+            Year,
+            DateAbove,
+            YearAbove,
+            AppAbove,
+            CityAbove,
+            OtherState,
+            CityClock,
+            OtherSeason,
+            Parcels,
+            CashOnTop,
+            NoSurge,
+            Copies,
+            SharedTime,
+        ]
     };
 
     /// The name of the driver's answer.
@@ -37,9 +54,12 @@ impl Inference {
         match self {
             Self::Year => "year_of_trips",
             Self::DateAbove => "date_above",
+            Self::YearAbove => "year_above",
             Self::AppAbove => "app_above",
             Self::CityAbove => "city_above",
+            Self::OtherState => "other_state",
             Self::CityClock => "city_clock",
+            Self::OtherSeason => "other_season",
             Self::Parcels => "parcels",
             Self::CashOnTop => "cash_on_top",
             Self::NoSurge => "no_surge",
@@ -59,6 +79,9 @@ impl Inference {
                 "These rows have no date, and a new day may have begun. Were they on the last date above them? If not, you \
                  are asked for their dates."
             }
+            Self::YearAbove => {
+                "These dates have no year. Do they go on from the last one above them? If not, you are asked for them."
+            }
             Self::AppAbove => {
                 "These rows name no app. Was it the last one above them? If not, you are asked for their apps."
             }
@@ -68,6 +91,13 @@ impl Inference {
             Self::CityClock => {
                 "These times are not in the time zone of their city. Were the trips in that city, at the hours shown? If not, \
                  they are left out."
+            }
+            Self::OtherState => {
+                "These trips began and ended in another state. Do they count in the city shown? If not, they are left out."
+            }
+            Self::OtherSeason => {
+                "These times have the offset that their city has in another season. Were the trips at the hours shown? If \
+                 not, they are saved as they are written."
             }
             Self::Parcels => {
                 "This app has parcels and groceries, and the file does not say which. Were these parcels? If not, they are \

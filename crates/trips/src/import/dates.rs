@@ -1,12 +1,15 @@
 //! Dates that a driver writes in parts. Each row is given all of its own.
 
+use std::collections::BTreeMap;
 use std::sync::LazyLock;
 
+use chrono::Datelike;
 use regex::Regex;
 
 use super::consent::{Consent, Inference};
+use super::guess::date_order;
 use super::{Recipe, Table};
-use crate::text::clock::{date_in, respelt};
+use crate::text::clock::{Hint, Order, date_in, is_dateless, respelt, timestamp};
 use crate::text::pattern;
 use crate::text::words::{looks, says};
 
@@ -29,6 +32,39 @@ pub fn complete(table: &mut Table, recipe: &Recipe, consent: &Consent) -> bool {
     }
     table.date_parts.extend(months.into_iter().chain([years]).filter(|_| has_changed));
     has_changed
+}
+
+/// Gives a date with no year that of the last one above it, on the driver's word. The year turns between December and January.
+pub fn years_down(table: &mut Table, recipe: &Recipe, consent: &Consent) {
+    let column = recipe.column("started_on").or(recipe.column(recipe.timed()));
+    let Some(at) = column.and_then(|it| table.find(it)) else { return };
+    let mut lines = Vec::from_iter(table.rows.iter().chain(&table.blanks).map(|it| (it.place.row, it.cells.get(at))));
+    lines.sort_unstable();
+    lines.dedup_by_key(|it| date_in(it.1).to_owned());
+    // A leap year has every day.
+    let in_any_year = |cell: &str| whole(cell, "", "2024").filter(|_| !is_dateless(cell));
+    if !lines.iter().any(|(_, cell)| in_any_year(cell).is_some()) {
+        return;
+    }
+    let completed = Vec::from_iter(lines.iter().map(|(_, cell)| in_any_year(cell).unwrap_or((*cell).into())));
+    let shown = date_order(&Vec::from_iter(completed.iter().map(String::as_str))).and_then(Order::called);
+    let order = shown.unwrap_or(recipe.date_order());
+    let (mut last, mut years) = (None, BTreeMap::new());
+    for ((row, cell), text) in lines.into_iter().zip(&completed) {
+        let Ok(date) = timestamp(&format!("{} 12:00", date_in(text)), order, Hint::Zone("UTC")) else { continue };
+        let (year, month) = (date.local().year(), date.local().month());
+        last = match (last, month) {
+            _ if cell == text => Some((year, month)),
+            (Some((year, 11..)), ..=2) => Some((year + 1, month)),
+            (Some((year, ..=2)), 11..) => Some((year - 1, month)),
+            _ => last.map(|(year, _)| (year, month)),
+        };
+        years.insert(row, last.map(|(year, _)| year.to_string()));
+    }
+    table.rewrite(at, |row, cell| {
+        let date = whole(cell, "", years.range(..=row.place.row).next_back()?.1.as_ref()?)?;
+        consent.allows(Inference::YearAbove, row.place.row).then_some(date)
+    });
 }
 
 fn whole(cell: &str, month: &str, year: &str) -> Option<String> {

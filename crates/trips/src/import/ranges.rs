@@ -8,7 +8,7 @@ use super::Table;
 use super::twelve_hours::{from_hour, is_bare};
 use crate::text::clock::{is_dateless, time_of_day};
 use crate::text::pattern;
-use crate::text::words::{looks, most};
+use crate::text::words::{is_plain_figure, looks, most};
 
 /// A time is hardly followed by an offset that, as a time, would be so soon after it.
 const LONGEST_S: i64 = 3 * 3600;
@@ -18,8 +18,25 @@ static RANGE: LazyLock<Regex> = LazyLock::new(|| {
     let time = format!(r"\d\d?(?:(?::\d\d){{1,2}}(?:{half})?|{half})");
     pattern(&format!(r"(?i)^((?:.* )?{time})(?: ?[-–—~→/] ?| ?-> ?| to | a | until )({time})$"))
 });
+/// An hour alone at one end of a range whose other end has AM or PM, as in 7 to 7:25pm.
+static BARE_HOURS: LazyLock<[Regex; 2]> = LazyLock::new(|| {
+    let (to, time) = (r"(?: ?[-–—] ?| to )", r"\d\d?(?::\d\d)? ?[ap]\.?m?\.?");
+    [format!(r"(?i)^(\d\d?)({to}{time})$"), format!(r"(?i)^({time}{to}\d\d?)()$")].map(|it| pattern(&it))
+});
 /// As a program writes an offset from UTC.
 static OFFSET: LazyLock<Regex> = LazyLock::new(|| pattern(r"(?i)\d:\d\d( ?[ap]\.?m\.?)? ?-(0\d|1[0-2]):[03]0$"));
+
+/// Gives such hours their minutes, so that they are seen to be times. Returns whether there were any.
+pub fn complete(table: &mut Table) -> bool {
+    let mut has_any = false;
+    for at in 0..table.header.len() {
+        let fits = |cell: &str| BARE_HOURS.iter().find(|it| !is_plain_figure(cell) && it.is_match(cell));
+        if table.filled(&table.header[at]).into_iter().any(|it| fits(it).is_some()) {
+            has_any |= table.rewrite(at, |_, cell| Some(fits(cell)?.replace(cell, "$1:00$2").into()));
+        }
+    }
+    has_any
+}
 
 /// Leaves the starts in a column of ranges, and moves the ends to a new column, whose heading it returns.
 pub fn split(table: &mut Table, column: &str) -> Option<String> {

@@ -241,6 +241,8 @@ fn traits(export: &Export, recipe: &Recipe, schema: &Schema, index: usize, trip:
         shared_s: None,
         is_platform_told: is_app_carried || stated.platform(schema) != Some(&trip.platform),
         is_typed: recipe.guessed,
+        is_own: recipe.own_columns,
+        is_at_once: None,
         other_starts: Times(told).other_starts(trip.started_at),
         rereadings: rereadings::rereadings(&told, trip),
         is_day_told: recipe.day(table, told.row).is_empty(),

@@ -50,6 +50,8 @@ pub struct Recipe {
     pub(super) shift_columns: Option<[String; 2]>,
     /// The id of an app's record, and when the app last changed it.
     pub(super) record_columns: Option<[String; 2]>,
+    /// Where an app's record began and ended.
+    pub(super) address_columns: Option<[String; 2]>,
     /// The column that says whether a trip had a surge, but not how large.
     pub(super) surge_mark: Option<String>,
     /// Whether it has one word for meals, groceries and parcels.

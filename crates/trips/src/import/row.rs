@@ -10,7 +10,7 @@ use super::recipe::NOT_DOLLARS;
 use super::source::is_no_extra;
 use super::table::Row;
 use super::times::Times;
-use super::{Recipe, Source, Table, services, totals, zones};
+use super::{Recipe, Source, Table, agreeing, services, totals, zones};
 use crate::own::columns::with_numbers;
 use crate::text::words::{is_completed, is_plain_figure, looks, names_other_money, says, slug, usual_name};
 
@@ -70,6 +70,11 @@ impl RowReader<'_> {
         let has_surge = self.cell(self.recipe.surge_mark.as_ref()).is_some_and(|it| looks(it, "yes"));
         if has_surge && trip.surge_pct == 100 && !self.allows(Inference::NoSurge) {
             return Err("it had a surge, whose size is not known".into());
+        }
+        if agreeing::is_in_other_state(self.table, self.recipe, self.row, &trip.city)
+            && !self.allows(Inference::OtherState)
+        {
+            return Err("it began and ended in another state".into());
         }
         Ok(Trip { started_at: zones::local_start(self, &trip)?, ..trip })
     }

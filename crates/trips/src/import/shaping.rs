@@ -7,7 +7,9 @@ use super::{Recipe, Said, Source, Table, carrying, dates, layout, ranges, zones}
 pub fn shape(table: &mut Table, guess: Recipe, said: &Said, consent: &Consent) -> Recipe {
     let mut guessed_start = guess.column("started_at").map(String::from);
     let mut first = said.over(table, guess);
-    if zones::take_from_cells(table) | dates::complete(table, &first, consent) {
+    let is_rewritten = zones::take_from_cells(table) | ranges::complete(table);
+    zones::take_from_elsewhere(table, &said.ignored);
+    if is_rewritten | dates::complete(table, &first, consent) {
         let guess = Recipe::of(table);
         guessed_start = guess.column("started_at").map(String::from);
         first = said.over(table, guess);
@@ -16,6 +18,7 @@ pub fn shape(table: &mut Table, guess: Recipe, said: &Said, consent: &Consent) -
     let starts = first.column("started_at").into_iter().chain(guessed_start.as_deref());
     let ends = Vec::from_iter(starts.filter_map(|column| ranges::split(table, column)));
     carrying::dates_down(table, &first, said, consent);
+    dates::years_down(table, &first, consent);
     carrying::names_down(table, &first, consent);
 
     let mut recipe = Recipe::of(table);

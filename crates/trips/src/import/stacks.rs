@@ -9,9 +9,8 @@ use crate::text::clock::{instant, nears_change_of_clocks};
 /// A second has so many parts, which up to 16 trips share exactly.
 const PARTS: i128 = 720_720 << 16;
 
-/// A trip may be accepted as the last one ends. Notes round that to the minute, and an app's own times show it for longer.
-const NOTED_HANDOVER_S: i64 = 2 * 60;
-const RECORDED_HANDOVER_S: i64 = 5 * 60;
+/// A trip may be accepted as the last one ends. An app's own times show that, where a driver's may just be wrong.
+const HANDOVER_S: i64 = 5 * 60;
 
 /// The Unix times at which a trip began and ended.
 pub fn span(trip: &Trip) -> (i64, i64) {
@@ -20,7 +19,7 @@ pub fn span(trip: &Trip) -> (i64, i64) {
 
 /// The seconds to take off each trip that overlaps others, by its index. `clocked` gives the seconds of
 /// the trip at an index that run from its start. The rest of it, such as a drive to the pickup, may have been before.
-/// One that overlaps by more than a handover shares only what the driver `allows`.
+/// One that is noted, or overlaps by more than a handover, shares only what the driver `allows`.
 pub fn shared(
     trips: &[Trip],
     are_noted: bool,
@@ -33,7 +32,7 @@ pub fn shared(
         return Vec::new();
     }
     spans.iter_mut().for_each(|(start, end, index)| *end = *start + i64::from(clocked(*index, &trips[*index])));
-    let stacked = stacked(trips, &spans, if are_noted { NOTED_HANDOVER_S } else { RECORDED_HANDOVER_S });
+    let stacked = stacked(trips, &spans, if are_noted { 0 } else { HANDOVER_S });
     spans.retain(|(.., index)| !stacked.contains(index) || allows(*index));
     let mut changes = BTreeMap::<_, i128>::new();
     for &(start, end, _) in &spans {

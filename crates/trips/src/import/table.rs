@@ -45,6 +45,8 @@ pub struct Table {
     pub(super) signs: BTreeMap<usize, String>,
     /// The lines of words, above the header or below it, each with its row.
     pub(super) remarks: Vec<(usize, String)>,
+    /// The cells of those above it.
+    titles: Vec<Vec<String>>,
     /// How many rows come before the header.
     pub rows_above: usize,
     /// The rows above the header that may be more than a title.
@@ -56,6 +58,8 @@ pub struct Table {
     pub(super) marks: BTreeSet<String>,
     /// The zones that followed times in their cells, by row and column.
     pub(super) zones: HashMap<(usize, usize), Written>,
+    /// The column that gave some of those instead.
+    pub(super) zone_column: Option<String>,
     /// What the file has in the cells that were rewritten, by row and column.
     written: BTreeMap<(usize, usize), Box<str>>,
     /// The columns that were split off others, each with that other.
@@ -128,6 +132,15 @@ impl Table {
     /// Puts the driver's text in a cell, before anything is made of the table.
     pub(super) fn correct(&mut self, row: usize, column: &str, text: &str) -> Result<(), ImportError> {
         let at = self.find(column).ok_or_else(|| ImportError::MissingColumn(column.into()))?;
+        if let Some(cells) = row.checked_sub(1).and_then(|it| self.titles.get_mut(it)) {
+            cells.resize(cells.len().max(at + 1), String::new());
+            cells[at] = text.into();
+            self.remarks[row - 1].1 = header::words_in(&cells.join(" "));
+            let is_stray = cells.iter().filter(|it| looks(it, "digit")).count() >= header::FEWEST_COLUMNS;
+            self.strays.retain(|&it| it != row);
+            self.strays.extend(is_stray.then_some(row));
+            return Ok(());
+        }
         let index = self.rows.binary_search_by_key(&row, |it| it.place.row).or(Err(ImportError::MissingRow(row)))?;
         self.rows[index].cells.set(at, &cleaned(trim(text)));
         self.used.insert(at);
@@ -230,8 +243,9 @@ impl Table {
 
     fn csv(file: &str, whole: &str) -> Result<Self, ImportError> {
         let text = whole.trim_start_matches('\u{feff}').replace("\r\n", "\n").replace('\r', "\n");
-        let Header { offset, above: titles, strays, separator } = header::find(text.as_bytes());
-        let (rows_above, remarks) = (titles.len(), (1..).zip(titles).collect());
+        let Header { offset, above, lines, strays, separator } = header::find(text.as_bytes());
+        let (rows_above, remarks) = (above.len(), (1..).zip(above).collect());
+        let titles = lines.iter().map(|it| it.split(char::from(separator)).map(String::from).collect()).collect();
         let (above, text) = text.split_at(offset);
         let mut quoting = Quoting::new(separator);
         quoting.take(above.replace(|it| it != '\n', "").as_bytes())?;
@@ -244,8 +258,14 @@ impl Table {
         reader.read_record(&mut record)?;
         check_columns(record.len())?;
         let header = Vec::from_iter(record.iter().map(|it| without_returns(trim(it)).into_owned()));
-        let mut table =
-            Self { strays, rows_above, remarks, decimal_comma: separator == b';', ..Self::new(file, header.clone()) };
+        let mut table = Self {
+            strays,
+            rows_above,
+            remarks,
+            titles,
+            decimal_comma: separator == b';',
+            ..Self::new(file, header.clone())
+        };
         let mut row = rows_above + 1;
         while reader.read_record(&mut record)? {
             row += 1;

@@ -13,8 +13,8 @@ use super::twelve_hours::{first_hour, from_hour};
 use super::zones::{self, Clock};
 use super::{Source, agreeing};
 use crate::text::clock::{
-    Hint, date_in, instant, is_dateless, nears_change_of_clocks, own_offset, respelt, time_of_day, timestamp,
-    timestamp_in, wall_text,
+    Hint, Season, Written, date_in, instant, is_dateless, nears_change_of_clocks, own_offset, respelt, time_of_day,
+    timestamp, timestamp_in, wall_text,
 };
 use crate::text::words::{is_undone, looks, says};
 
@@ -192,12 +192,13 @@ impl Times<'_> {
     }
 
     fn time(&self, text: &str, source: &Source, utc: Option<&str>) -> Result<Timestamp, Fault> {
-        let RowReader { table, row, recipe } = self.0;
+        let RowReader { table, recipe, .. } = self.0;
         let hint = utc.map(Hint::Utc).or(self.zone().map(Hint::Zone)).unwrap_or(Hint::Nothing);
-        let written_in = |it: &Source| table.zones.get(&(row.place.row, table.find(it.column.as_ref()?)?)).copied();
         // One zone in a row does for its start and its end.
         let ends = ["started_at", "ended_at"].into_iter().filter_map(|it| recipe.fields.get(it));
-        let written = [source].into_iter().chain(ends).take_while(|_| !table.zones.is_empty()).find_map(written_in);
+        let mut sources = [source].into_iter().chain(ends).take_while(|_| !table.zones.is_empty());
+        let written = sources.find_map(|it| self.written(it.column.as_deref()?));
+        let written = written.map(|it| if self.ends_in_winter() { it } else { it.in_any_season() });
         // Nobody who is paid in dollars has a clock that shows UTC.
         match own_offset(text) {
             Some(0) if matches!(hint, Hint::Nothing) && !recipe.own_columns => {
@@ -213,6 +214,16 @@ impl Times<'_> {
             }
             _ => Ok(timestamp_in(text, written, recipe.date_order(), hint)?),
         }
+    }
+
+    fn written(&self, column: &str) -> Option<Written> {
+        self.0.table.zones.get(&(self.0.row.place.row, self.0.table.find(column)?)).copied()
+    }
+
+    /// Whether the row goes from CDT to CST or the like, and so means what those letters say.
+    fn ends_in_winter(&self) -> bool {
+        let is = |field, season| matches!(self.0.recipe.column(field).and_then(|it| self.written(it)), Some(Written::Region(_, it)) if it == Some(season));
+        is("started_at", Season::Summer) && is("ended_at", Season::Winter)
     }
 
     pub fn duration(&self, start: Timestamp) -> Result<u32, Fault> {
@@ -283,7 +294,8 @@ impl Times<'_> {
             return Err(format!("\"{end}\" is 12 hours or more after the start. Add AM or PM, or a date").into());
         }
         // In November the clock shows one hour twice.
-        if date.month() >= 10 && own_offset(end).is_none() && nears_change_of_clocks(began, began + length as i64) {
+        let is_open = || own_offset(end).is_none() && !self.ends_in_winter();
+        if date.month() >= 10 && is_open() && nears_change_of_clocks(began, began + length as i64) {
             return Err("the clocks changed that night, so its length is not known".into());
         }
         Ok(length)

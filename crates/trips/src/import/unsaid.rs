@@ -46,7 +46,7 @@ pub fn all<'a>(table: &Table, recipe: &'a Recipe) -> Vec<(&'a str, String)> {
         }
     }
     if zones::are_foreign(table, recipe) {
-        unsaid.push(("started_at", "the time zone (its offsets are not its city's)".into()));
+        unsaid.push(("started_at", "the time zone (the file's may not be its city's)".into()));
     }
     unsaid
 }

@@ -12,6 +12,7 @@ use super::remarks::is_telling;
 use super::table::Row;
 use super::totals::EARNED;
 use super::{Recipe, Source, Table, agreeing, inert};
+use crate::own::unknown::Unknown;
 use crate::text::clock::{respelt, time_of_day};
 use crate::text::pattern;
 use crate::text::words::{
@@ -47,6 +48,7 @@ pub fn unused<'a>(table: &'a Table, recipe: &Recipe) -> Vec<&'a String> {
     let sources = recipe.fields.iter().filter(|(field, _)| !recipe.is_outranked(table, field));
     let read = sources.flat_map(|(_, source)| source.columns().chain(&source.candidates));
     let settled = read.chain(recipe.checks.iter().map(|it| &it.column)).chain(&recipe.ignored);
+    let settled = settled.chain(&table.zone_column);
     let mut settled = HashSet::<String>::from_iter(settled.map(|it| it.to_lowercase()));
     table.header.iter().filter(|it| settled.insert(it.to_lowercase())).collect()
 }
@@ -222,6 +224,11 @@ impl<'a> Column<'a> {
     fn text(&self) -> Option<&'static str> {
         if self.says("zone") || most(&self.cells, |it| looks(it, "of_a_time")) {
             return Some("started_at");
+        }
+        if self.recipe.own_columns {
+            let (at, rows) = (self.table.find(self.heading)?, &self.table.rows);
+            let mut unknown = Unknown::of(self.heading, at)?;
+            return rows.iter().any(|row| unknown.matters(row.cells.get(at))).then_some("status");
         }
         let different = HashSet::<String>::from_iter(self.cells.iter().map(|it| it.to_lowercase()));
         let is_unit = |it: &String| {

@@ -56,19 +56,22 @@ pub fn sheet_as_csv(bytes: &[u8], wanted: Option<&str>) -> Result<(String, Marks
     for (index, sheet) in workbook.sheets_metadata().to_vec().into_iter().enumerate() {
         if sheet.typ == SheetType::WorkSheet {
             let arrays = workbook_xml::arrays(bytes, index).ok_or(ImportError::Workbook)?;
-            let (mut cells, marks) = cells(&mut workbook, &sheet.name, is_uncalculated, &mut room)?;
+            let (mut cells, marks, is_cut) = cells(&mut workbook, &sheet.name, is_uncalculated, &mut room)?;
             arrays.into_iter().try_for_each(|range| spoil_array(range, is_uncalculated, &mut cells, &mut room))?;
             let is_offered =
-                if sheet.visible == SheetVisible::Visible { !cells.is_empty() } else { has_figures(&cells) };
-            sheets.extend(is_offered.then_some((sheet.name, index, cells, marks)));
+                if sheet.visible == SheetVisible::Visible { is_cut || !cells.is_empty() } else { has_figures(&cells) };
+            sheets.extend(is_offered.then_some((sheet.name, index, cells, marks, is_cut)));
         }
     }
     let is_it = |name: &str| wanted.map_or(sheets.len() == 1, |it| it.to_lowercase() == name.to_lowercase());
-    let (name, index, mut cells, mut marks) = match sheets.iter().position(|(name, ..)| is_it(name)) {
+    let (name, index, mut cells, mut marks, is_cut) = match sheets.iter().position(|(name, ..)| is_it(name)) {
         Some(at) => sheets.swap_remove(at),
         None if sheets.is_empty() => return Err(ImportError::EmptyWorkbook),
         None => return Err(ImportError::Sheets(sheets.into_iter().map(|(name, ..)| name).collect())),
     };
+    if is_cut {
+        return Err(ImportError::LargeWorkbook);
+    }
     for range in workbook.merge_cells_by_sheet_name(&name).map_err(damaged)? {
         unmerge(range, &mut cells, &mut marks, &mut room)?;
     }
@@ -139,21 +142,25 @@ fn unpacked_size(bytes: &[u8]) -> io::Result<u64> {
     })
 }
 
-/// Their text comes out of `room`, since many cells can share one long string.
+/// Their text comes out of `room`, since many cells can share one long string. It also says whether any lie beyond the limits.
 fn cells(
     workbook: &mut Workbook,
     sheet: &str,
     is_uncalculated: bool,
     room: &mut usize,
-) -> Result<(Cells, Marks), ImportError> {
+) -> Result<(Cells, Marks, bool), ImportError> {
     let (year, month, day) = if workbook.has_1904_epoch() { (1904, 1, 1) } else { (1899, 12, 30) };
     let epoch = NaiveDate::from_ymd_opt(year, month, day).unwrap_or_default();
     let (mut cells, mut marks) = (Cells::new(), Marks::default());
+    let mut is_cut = false;
     let mut put = |(row, column): (u32, u32), text: String| {
-        if !text.trim().is_empty() {
-            let is_within = row < MOST_ROWS && column < MOST_COLUMNS;
-            *room = room.checked_sub(text.len()).filter(|_| is_within).ok_or(ImportError::LargeWorkbook)?;
-            cells.insert((row, column), text);
+        match text.trim() {
+            "" => {}
+            _ if row >= MOST_ROWS || column >= MOST_COLUMNS => is_cut = true,
+            _ => {
+                *room = room.checked_sub(text.len()).ok_or(ImportError::LargeWorkbook)?;
+                cells.insert((row, column), text);
+            }
         }
         Ok::<_, ImportError>(())
     };
@@ -176,7 +183,7 @@ fn cells(
             put(cell.pos, UNCALCULATED.into())?;
         }
     }
-    Ok((cells, marks))
+    Ok((cells, marks, is_cut))
 }
 
 fn mark(Style { font, fill, borders, number_format, .. }: &Style) -> Mark {

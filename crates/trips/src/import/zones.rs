@@ -3,18 +3,17 @@
 use std::collections::{BTreeSet, HashMap};
 use std::sync::LazyLock;
 
-use chrono_tz::{America, Pacific};
 use ledgerline_query::{Timestamp, Trip};
 use regex::Regex;
 
+use super::consent::Inference;
 use super::row::{Fault, RowReader};
 use super::table::Row;
 use super::{Recipe, Table, ranges};
-use crate::text::clock::{Hint, Order, Written, instant, own_offset, timestamp, wall_text};
-use crate::text::words::{says, usual_name};
+use crate::text::clock::{Hint, Order, Season, Written, own_offset, shown_in, time_of_day, timestamp};
+use crate::text::words::{says, usual_name, words};
 use crate::text::{embedded, pattern};
 
-/// Some programs write one offset all the year round, beside the right time.
 const SEASONS: [&str; 2] = ["2024-01-01 12:00", "2024-07-01 12:00"];
 
 /// The usual cities, by their time zones. All are in the United States.
@@ -58,23 +57,53 @@ pub fn take_from_cells(table: &mut Table) -> bool {
     has_any
 }
 
+/// Gives a time with no zone of its own the one that its heading names, or its row has in a column of zones.
+pub fn take_from_elsewhere(table: &mut Table, ignored: &[String]) {
+    let called = |name: &str| Some(split(&format!("12:00 {name}"))?.1);
+    let with_zones = |heading: &String| {
+        let is_read = says(heading, "zone") && !ignored.iter().any(|it| it.eq_ignore_ascii_case(heading));
+        let names = BTreeSet::from_iter(is_read.then(|| table.filled(heading))?);
+        let zones: HashMap<_, _> = names.into_iter().map(|it| Some((it, called(it)?))).collect::<Option<_>>()?;
+        Some((heading.clone(), zones))
+    };
+    let (column, zones) = table.header.iter().find_map(with_zones).unwrap_or_default();
+    let (mut found, mut agrees) = (Vec::new(), !zones.is_empty());
+    for (at, heading) in table.header.iter().enumerate().filter(|(_, it)| **it != column) {
+        let last_word = words(heading).trim_end_matches(" time").rsplit(' ').next().and_then(called);
+        let headed = last_word.filter(|it| matches!(it, Written::Region(..)));
+        let rows = table.rows.iter().take_while(|_| headed.is_some() || !zones.is_empty());
+        for row in rows.filter(|row| time_of_day(row.cells.get(at)).is_some()) {
+            let place = (row.place.row, at);
+            let own = table.zones.get(&place).copied().or_else(|| own_offset(row.cells.get(at)).map(Written::Offset));
+            let beside = zones.get(table.cell(row, &column)).copied();
+            agrees &=
+                own.or(headed).zip(beside).is_none_or(|(one, other)| one.in_any_season() == other.in_any_season());
+            found.extend(headed.or(beside).filter(|_| own.is_none()).map(|zone| (place, zone)));
+        }
+    }
+    table.zones.extend(found);
+    table.zone_column = agrees.then_some(column);
+}
+
 fn split(cell: &str) -> Option<(String, Written)> {
     let parts = ZONED.captures(cell)?;
-    let number = |one, other| parts.get(one).or(parts.get(other)).and_then(|it| it.as_str().parse::<i64>().ok());
-    let zone = match parts.get(2).map(|it| it.as_str().to_lowercase()).as_deref().map(str::as_bytes) {
-        None => {
-            let hours = number(3, 5).unwrap_or(0);
-            Written::Offset(60 * hours + hours.signum() * number(4, 6).unwrap_or(0))
-        }
-        Some(b"mst") => Written::Region(America::Phoenix),
-        Some([b'e', ..]) => Written::Region(America::New_York),
-        Some([b'c', ..]) => Written::Region(America::Chicago),
-        Some([b'm', ..]) => Written::Region(America::Denver),
-        Some([b'p', ..]) => Written::Region(America::Los_Angeles),
-        Some([b'h', ..]) => Written::Region(Pacific::Honolulu),
-        Some(_) => Written::Region(America::Anchorage),
+    let Some(name) = parts.get(2).map(|it| it.as_str().to_lowercase()) else {
+        let number = |one, other| parts.get(one).or(parts.get(other)).and_then(|it| it.as_str().parse::<i64>().ok());
+        let hours = number(3, 5).unwrap_or(0);
+        return Some((parts[1].into(), Written::Offset(60 * hours + hours.signum() * number(4, 6).unwrap_or(0))));
     };
-    Some((parts[1].into(), zone))
+    let region = match name.as_bytes() {
+        b"mst" => "America/Phoenix",
+        [b'e', ..] => "America/New_York",
+        [b'c', ..] => "America/Chicago",
+        [b'm', ..] => "America/Denver",
+        [b'p', ..] => "America/Los_Angeles",
+        [b'h', ..] => "Pacific/Honolulu",
+        _ => "America/Anchorage",
+    };
+    let seasons = [("st", "standard", Season::Winter), ("dt", "daylight", Season::Summer)];
+    let season = seasons.into_iter().find(|(end, word, _)| name.ends_with(end) || name.contains(word));
+    Some((parts[1].into(), Written::Region(region, season.map(|it| it.2))))
 }
 
 /// A row's city, by the driver's name for it.
@@ -147,17 +176,28 @@ fn offsets(zone: &str) -> [Option<i64>; 2] {
 /// server's, or else the trip was in another city. Only the driver can tell which, unless it is UTC.
 pub fn local_start(RowReader { table, row, recipe }: &RowReader, trip: &Trip) -> Result<Timestamp, Fault> {
     let (start, source) = (trip.started_at, &recipe.fields["started_at"]);
+    // Some programs write one offset all the year round, beside the right time.
+    if goes_by_offsets(recipe)
+        && let Some(local) = zone_of(&trip.city).map(|it| shown_in(start, it)).transpose()?
+    {
+        let has_moved = local.offset_minutes() != start.offset_minutes();
+        return Ok(if has_moved && recipe.consent.allows(Inference::OtherSeason, row.place.row) {
+            local
+        } else {
+            start
+        });
+    }
     // A time with no offset is as the clock showed it, in any zone.
     let moves_it =
         |it: &&String| !table.cell(row, it).is_empty() && own_offset(recipe.cell(table, row, recipe.timed())).is_some();
     let Some(column) = source.zone_column.as_ref().filter(moves_it) else { return Ok(start) };
-    let shown_in = |zone| timestamp(&format!("{}Z", wall_text(instant(start))), Order::Month, Hint::Zone(zone));
+    let shown_in = |zone| shown_in(start, zone);
     let (named, city) = (table.cell(row, column), &trip.city);
     let in_city = zone_of(city).map(shown_in).transpose()?;
     let why = match (in_city, source.zone.as_deref().filter(|it| !it.is_empty()), start.offset_minutes() == 0) {
         (Some(local), ..) if local.offset_minutes() == start.offset_minutes() => return Ok(start),
-        (None, _, false) => return Ok(start),
         (_, Some(told), _) => return Ok(shown_in(told)?),
+        (None, None, false) => return Ok(start),
         (Some(local), None, true) => return Ok(local),
         (Some(_), None, false) => {
             format!("\"{named}\" is not the time zone of {city}, so the trip may be from another city")
@@ -183,18 +223,28 @@ pub fn of_cities(table: &Table, recipe: &Recipe) -> Option<BTreeSet<&'static str
 pub fn are_on_the_clock(table: &Table, recipe: &Recipe) -> bool {
     let has_offset =
         |row| [recipe.timed(), "started_on"].iter().any(|it| own_offset(recipe.cell(table, row, it)).is_some());
-    table.zones.values().all(|it| matches!(it, Written::Region(_))) && !table.rows.iter().any(has_offset)
+    table.zones.values().all(|it| matches!(it, Written::Region(..))) && !table.rows.iter().any(has_offset)
 }
 
-/// Whether some start has an offset that its city never has, as a phone or a server far away writes, and nothing says in
-/// which zone it was driven.
+/// Whether nothing but their own offsets says on which clock the times of some notes are.
+fn goes_by_offsets(recipe: &Recipe) -> bool {
+    recipe.guessed && recipe.fields.get("started_at").is_some_and(|it| it.zone.is_none() && it.zone_column.is_none())
+}
+
+/// Whether only the driver can say in which zone some trip was driven. A phone or a server far away writes an offset that the city never
+/// has. In a city whose zone is not known, any offset may be such, and so may one of a column's several zones.
 pub fn are_foreign(table: &Table, recipe: &Recipe) -> bool {
-    let claim = |row| {
-        let offset = own_offset(recipe.cell(table, row, recipe.timed())).filter(|&it| it != 0)?;
-        Some((city_in(table, recipe, row)?, offset))
-    };
-    let is_foreign = |(city, offset)| zone_of(city).is_some_and(|zone| !offsets(zone).contains(&Some(offset)));
-    recipe.guessed
-        && recipe.fields.get("started_at").is_some_and(|it| it.zone.is_none() && it.zone_column.is_none())
-        && BTreeSet::from_iter(table.rows.iter().filter_map(claim)).into_iter().any(is_foreign)
+    let claim = |row| Some((city_in(table, recipe, row)?, own_offset(recipe.cell(table, row, recipe.timed()))?));
+    let untold = recipe.fields.get("started_at").filter(|it| it.zone.is_none());
+    if let Some(column) = untold.and_then(|it| it.zone_column.as_ref()) {
+        let unplaced =
+            table.rows.iter().filter(|row| city_in(table, recipe, row).is_some_and(|it| zone_of(it).is_none()));
+        let named = unplaced.filter_map(|row| Some((claim(row)?.0, table.cell(row, column))));
+        let clocks = BTreeSet::from_iter(BTreeSet::from_iter(named).into_iter().map(|(city, it)| (city, offsets(it))));
+        let clocks = Vec::from_iter(clocks.into_iter().filter(|(_, [winter, _])| winter.is_some_and(|it| it != 0)));
+        return clocks.windows(2).any(|it| it[0].0 == it[1].0);
+    }
+    let is_foreign =
+        |(city, offset)| offset != 0 && zone_of(city).is_none_or(|it| !offsets(it).contains(&Some(offset)));
+    goes_by_offsets(recipe) && BTreeSet::from_iter(table.rows.iter().filter_map(claim)).into_iter().any(is_foreign)
 }

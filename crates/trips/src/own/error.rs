@@ -67,7 +67,7 @@ pub enum ReadError {
     #[error("{place}, column {column}: the header names no such column; put quotes round a value that has a comma")]
     LongLine { place: Place, column: usize },
     #[error(
-        "{place}, column {column:?}: {value:?} looks like money, a currency or a status, but no such column is read; \
+        "{place}, column {column:?}: {value:?} may be money, a currency or a status, but no such column is read; \
          bring it into the other columns or delete the trips that fell through, or else give --ignore and the column's name"
     )]
     Extra { place: Place, column: String, value: String },

@@ -3,6 +3,7 @@
 use std::collections::HashSet;
 
 use super::columns::{Positions, Record};
+use super::unknown::Unknown;
 use crate::text::clock::time_of_day;
 use crate::text::words::{
     answers_heading, heads_undone, is_a_currency, is_bare_rate, is_completed, is_undone, looks, says, shows_statuses,
@@ -31,6 +32,7 @@ pub(crate) struct Extra {
     /// Whether some status is a figure or a yes. That sets no row apart, so long as all have the same.
     has_code: bool,
     harmless: HashSet<String>,
+    unknown: Option<Unknown>,
 }
 
 impl Extra {
@@ -52,6 +54,7 @@ impl Extra {
                 is_undone,
                 is_money,
                 is_total,
+                unknown: Unknown::of(heading, position).filter(|_| !is_status && !is_undone),
                 ..Self::default()
             }
         };
@@ -85,7 +88,9 @@ impl Extra {
             }
         }
         let is_uneven = self.has_gaps && !self.harmless.is_empty() || self.has_code && self.harmless.len() > 1;
-        self.is_status && !self.is_undone && is_uneven
+        // A word that is known to be a status makes the column one.
+        let unknown = self.unknown.as_mut().filter(|_| !self.is_status);
+        self.is_status && !self.is_undone && is_uneven || unknown.is_some_and(|it| it.matters(value))
     }
 
     fn tells(&self, value: &str) -> bool {

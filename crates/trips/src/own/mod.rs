@@ -11,5 +11,6 @@ mod parquet_file;
 mod parquet_footer;
 #[cfg(not(target_family = "wasm"))]
 pub mod reader;
+pub mod unknown;
 #[cfg(not(target_family = "wasm"))]
 pub mod writer;

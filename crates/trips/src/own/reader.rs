@@ -82,7 +82,7 @@ impl Reader {
         })
     }
 
-    /// Passes over these columns, though they look like money or a status.
+    /// Passes over these columns, though they may be money or a status.
     pub fn ignoring(mut self, columns: &[String]) -> Self {
         for extra in &mut self.extras {
             extra.take_if(|it| columns.iter().any(|column| column.to_lowercase() == it.heading.to_lowercase()));

@@ -2,13 +2,13 @@
 
 use std::sync::LazyLock;
 
-use chrono::{DateTime, Datelike, FixedOffset, NaiveDate, NaiveDateTime, Offset, TimeZone, Timelike, Weekday};
-use chrono_tz::{TZ_VARIANTS, Tz};
+use chrono::{DateTime, Datelike, FixedOffset, NaiveDate, NaiveDateTime, TimeZone, Timelike, Weekday};
 use ledgerline_query::Timestamp;
 use regex::Regex;
 
 use super::memo::Memo;
 use super::pattern;
+use super::tzdb::Zone;
 use super::words::{CELLS, is_plain_figure};
 
 static TIME: LazyLock<Regex> = LazyLock::new(|| {
@@ -71,21 +71,36 @@ pub enum Hint<'a> {
 pub enum Written {
     /// Minutes ahead of UTC.
     Offset(i64),
-    /// People write CST all the year round, so such a name gives only the region.
-    Region(Tz),
+    /// People write CST all the year round, so such a name gives little but the region.
+    Region(&'static str, Option<Season>),
+}
+
+/// What the middle letter of CST or CDT says.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Season {
+    Winter,
+    Summer,
 }
 
 impl Written {
-    /// Nothing if it names the driver's own region.
+    pub fn in_any_season(self) -> Self {
+        if let Self::Region(region, _) = self { Self::Region(region, None) } else { self }
+    }
+
+    /// Nothing if it names the driver's own region. Of a time that the clock shows twice, winter's is the second.
     fn offset(self, wall: NaiveDateTime, hint: &Hint) -> Option<i64> {
-        let in_winter = |zone: Tz| zone.offset_from_utc_date(&wall.date().with_ordinal(1).unwrap_or_default()).fix();
-        match (self, hint) {
-            (Self::Offset(minutes), _) => Some(minutes),
-            (Self::Region(region), Hint::Zone(own)) if zone(own).map(in_winter) == Some(in_winter(region)) => None,
-            (Self::Region(region), _) => {
-                Some(i64::from(region.offset_from_local_datetime(&wall).earliest()?.fix().local_minus_utc()) / 60)
-            }
-        }
+        let (region, season) = match self {
+            Self::Offset(minutes) => return Some(minutes),
+            Self::Region(region, season) => (Zone::called(region)?, season),
+        };
+        let new_year = NaiveDateTime::from(wall.date().with_ordinal(1)?).and_utc().timestamp();
+        let is_own = |own| Zone::called(own).and_then(|it| it.offset_at(new_year)) == region.offset_at(new_year);
+        let seconds = match region.offsets_showing(wall)? {
+            [first, second] if first != second && season == Some(Season::Winter) => second,
+            _ if matches!(hint, Hint::Zone(own) if is_own(own)) => return None,
+            [first, _] => first,
+        };
+        Some(i64::from(seconds) / 60)
     }
 }
 
@@ -103,12 +118,14 @@ pub fn timestamp_in(text: &str, written: Option<Written>, order: Order, hint: Hi
             at(wall, ((wall - read(utc, Order::Month)?.0).num_milliseconds() + 30_000).div_euclid(60_000))
         }
         Hint::Zone(name) => {
-            let zone = zone(name).ok_or_else(|| format!("\"{name}\" is not a time zone, such as America/Chicago"))?;
-            let zoned = match offset {
-                Some(minutes) => at(wall, minutes).map(|moment| moment.with_timezone(&zone)),
-                None => zone.from_local_datetime(&wall).earliest(),
+            let zone = zone(name)?;
+            let shown = |moment: DateTime<FixedOffset>| {
+                Some(moment.with_timezone(&FixedOffset::east_opt(zone.offset_at(moment.timestamp())?)?))
             };
-            zoned.map(|moment| moment.with_timezone(&moment.offset().fix()))
+            match offset {
+                Some(minutes) => at(wall, minutes).and_then(shown),
+                None => zone.offsets_showing(wall).and_then(|[first, _]| at(wall, i64::from(first) / 60)),
+            }
         }
     };
     local
@@ -116,11 +133,14 @@ pub fn timestamp_in(text: &str, written: Option<Written>, order: Order, hint: Hi
         .ok_or_else(|| format!("no local clock showed \"{text}\""))
 }
 
-/// Browsers take a zone's name in any case. They differ on short ones such as CST, which mean several things.
-fn zone(name: &str) -> Option<Tz> {
-    let zone =
-        name.parse().ok().or_else(|| TZ_VARIANTS.iter().copied().find(|it| it.name().eq_ignore_ascii_case(name)));
-    zone.filter(|_| name.contains('/') || name == "UTC")
+fn zone(name: &str) -> Result<Zone, String> {
+    Zone::called(name).ok_or_else(|| format!("\"{name}\" is not a time zone, such as America/Chicago"))
+}
+
+/// The same moment on the clock of a zone.
+pub fn shown_in(time: Timestamp, name: &str) -> Result<Timestamp, String> {
+    let (zone, moment) = (zone(name)?, instant(time));
+    Ok(zone.offset_at(moment).and_then(|offset| Timestamp::from_unix(moment, offset)).unwrap_or(time))
 }
 
 /// The minutes by which a time says that it is ahead of UTC, if it says.

@@ -12,6 +12,8 @@ pub(crate) struct Header {
     pub offset: usize,
     /// The rows that do, each as the words of its cells.
     pub above: Vec<String>,
+    /// The same as they are written, with spaces for their quotes and for any separator within those.
+    pub lines: Vec<String>,
     /// Those of them that have enough figures to be trips, counting from 1.
     pub strays: Vec<usize>,
     pub separator: u8,
@@ -42,9 +44,15 @@ pub(crate) fn find(text: &[u8]) -> Header {
             (best, most_words) = later.take().unwrap_or((best, most_words));
         }
         here.offset += line.len() + 1;
-        let parts = line.split(|byte| b" |\t;,".contains(byte)).filter(|it| !it.is_empty());
-        here.above.push(String::from_utf8_lossy(&Vec::from_iter(parts).join(&b' ')).into());
+        let line = String::from_utf8_lossy(line);
+        here.above.push(words_in(&line));
+        here.lines.push(line.into());
         here.strays.extend((figures.len() >= FEWEST_COLUMNS).then_some(here.above.len()));
     }
     best
+}
+
+/// A line's words, whatever parts them.
+pub(crate) fn words_in(line: &str) -> String {
+    Vec::from_iter(line.split([' ', '|', '\t', ';', ',']).filter(|it| !it.is_empty())).join(" ")
 }

@@ -4,6 +4,7 @@ pub mod clock;
 pub mod header;
 mod memo;
 pub mod quoting;
+mod tzdb;
 pub mod words;
 
 use regex::Regex;

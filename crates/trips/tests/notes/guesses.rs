@@ -2,10 +2,6 @@
 
 use super::*;
 
-fn saying(answers: &[(&str, &str)]) -> Value {
-    answers.iter().map(|(key, value)| (*key, json!({"value": value}))).collect()
-}
-
 fn lost(outcome: Result<Imported, ImportError>) -> Vec<(usize, String)> {
     let Err(ImportError::LeftOut(lost)) = outcome else { panic!("{outcome:?}") };
     lost.into_iter().map(|it| (it.place.row, it.reason)).collect()
@@ -28,11 +24,41 @@ fn the_usual_trip_is_judged_with_the_length_that_would_be_saved() {
 }
 
 #[test]
-fn only_a_handover_shares_its_time_unasked() {
+fn notes_share_no_time_unasked_and_an_apps_records_only_a_handover() {
     let rows = ["2024-06-13,17:00,17:30", "2024-06-13,17:28,17:50"];
-    assert_eq!(times("Date,Start,End", &rows, json!({})), ["2024-06-13 17:00 29", "2024-06-13 17:28 21"]);
-    let longer = [HEADINGS, "2024-06-13,17:00,30,4,8", "2024-06-13,17:27,30,5,9"];
-    assert_eq!(proposed(read(&longer, json!({}))), [("shared_time", vec![2, 3])]);
+    let said = saying(&[("shared_time", "yes")]);
+    assert_eq!(times("Date,Start,End", &rows, said), ["2024-06-13 17:00 29", "2024-06-13 17:28 21"]);
+    let table = [HEADINGS, "2024-06-13,17:00,30,4,8", "2024-06-13,17:29,30,5,9"];
+    assert_eq!(proposed(read(&table, json!({}))), [("shared_time", vec![2, 3])]);
+
+    let recorded = |seconds| activities(json!([{"duration": seconds}, {}]));
+    assert_eq!(trips(&[&recorded(3700)], json!({}))[1].duration_s, 1150);
+    assert_eq!(proposed(read(&[&recorded(4000)], json!({}))), [("shared_time", vec![1, 2])]);
+}
+
+#[test]
+fn a_date_is_carried_past_a_long_pause_unasked_only_if_the_next_date_leaves_no_day_between() {
+    let day = "2024-06-13,13:30,25,4,8\n,14:20,35,7,11\n,19:05,20,3,7\n,19:40,22,5,9.50";
+    for below in ["", "2024-06-15,17:00,18,3,6"] {
+        assert_eq!(proposed(read(&[HEADINGS, day, below], json!({}))), [("date_above", vec![4, 5])], "{below}");
+    }
+    assert_eq!(trips(&[HEADINGS, day], saying(&[("date_above", "yes")])).len(), 4);
+    for below in ["2024-06-14,17:00,18,3,6", "2024-06-12,17:00,18,3,6"] {
+        assert_eq!(trips(&[HEADINGS, day, below], json!({})).len(), 5);
+    }
+}
+
+#[test]
+fn a_year_that_is_written_once_holds_for_the_rows_below_on_the_drivers_word() {
+    let dated = ["12/30/2024,19:30,25", "12/31,21:20,35", "1/2,17:05,20"];
+    let in_a_column = ["12/30,2024,19:30,25", "12/31,,21:20,35", "1/2,,17:05,20"];
+    for (headings, rows) in [("Date,Time,Minutes", dated), ("Date,Year,Time,Minutes", in_a_column)] {
+        let driven = ["2024-12-30 19:30 25", "2024-12-31 21:20 35", "2025-01-02 17:05 20"];
+        assert_eq!(times(headings, &rows, saying(&[("year_above", "yes")])), driven);
+    }
+    let table = [HEADINGS, "6/13/2024,19:30,25,4,8", "6/14,21:20,35,7,11"];
+    assert_eq!(proposed(read(&table, json!({}))), [("year_above", vec![3])]);
+    assert_eq!(odd_cells(read(&table, saying(&[("year_above", "no")]))), [(3, "Date".into())]);
 }
 
 #[test]
@@ -52,7 +78,10 @@ fn a_date_is_carried_past_a_break_only_on_the_drivers_word_and_never_past_anothe
 #[test]
 fn a_carried_date_goes_by_the_drivers_clock_and_leaves_a_night_to_its_own_question() {
     let rows = ["2024-06-13,11:30,25", ",12:20,35", ",6:10,20"];
-    assert_eq!(times("Date,Time,Minutes", &rows, saying(&[("clock", "from-10am")]))[2], "2024-06-13 18:10 20");
+    assert_eq!(
+        times("Date,Time,Minutes", &rows, saying(&[("clock", "from-10am"), ("date_above", "yes")]))[2],
+        "2024-06-13 18:10 20"
+    );
     let rows = ["2024-06-13,11:30 PM,25", ",12:20 AM,35"];
     assert_eq!(times("Date,Time,Minutes", &rows, saying(&[("next_day", "yes")]))[1], "2024-06-14 00:20 35");
 }
@@ -191,29 +220,11 @@ fn money_that_a_driver_adds_to_an_apps_export_is_asked_about() {
 mod open_bugs {
     use super::*;
 
-    /// The last trip was on the 14th. It could just as well be the evening of the 13th.
+    /// FI5. The last trip was on the 14th. The file is also that of a driver who drove all three on the 13th.
     #[test]
     #[should_panic(expected = "it is saved as it stands")]
-    fn a_new_day_that_nothing_marks_is_asked_about() {
-        let table = [HEADINGS, "2024-06-13,13:30,25,4,8", ",14:20,35,7,11", ",19:05,20,3,7"];
+    fn a_new_day_that_seems_to_go_on_with_the_last_shift_is_asked_about() {
+        let table = [HEADINGS, "2024-06-13,13:30,25,4,8", ",14:20,35,7,11", ",15:05,20,3,7"];
         assert!(read(&table, json!({})).is_err(), "it is saved as it stands");
-    }
-
-    /// UL4.
-    #[test]
-    #[should_panic(expected = "it is saved as it stands")]
-    fn an_offset_is_held_to_a_city_that_is_not_among_the_usual_ones() {
-        let table = ["Start,Minutes,Miles,Pay", "2024-06-13T19:30:00-07:00,25,4,8"];
-        let said = saying(&[("city", "toronto"), ("currency", "usd")]);
-        assert!(read(&table, said).is_err(), "it is saved as it stands");
-    }
-
-    /// AS7. Its clocks did not go back in November 2026.
-    #[test]
-    #[should_panic(expected = "the zones are out of date")]
-    fn a_time_in_utc_is_put_on_vancouvers_clock() {
-        let said = json!({"started_at": {"zone": "America/Vancouver"}});
-        let read = times("Start,Minutes", &["2026-12-01T07:30Z,25"], said);
-        assert_eq!(read, ["2026-12-01 00:30 25"], "the zones are out of date");
     }
 }

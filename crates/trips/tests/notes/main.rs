@@ -7,6 +7,7 @@ mod services;
 mod times;
 mod unseen;
 mod workbooks;
+mod zones;
 
 use ledgerline_query::{Origin, Schema, Service, Trip};
 use ledgerline_trips::import::{Export, ImportError, Imported, Opened, Said, import};
@@ -45,6 +46,10 @@ fn trips(lines: &[&str], said: Value) -> Vec<Trip> {
 
 fn complaint(lines: &[&str], said: Value) -> String {
     read(lines, said).unwrap_err().to_string()
+}
+
+fn saying(answers: &[(&str, &str)]) -> Value {
+    answers.iter().map(|(key, value)| (*key, json!({"value": value}))).collect()
 }
 
 fn in_chicago() -> Value {

@@ -2,7 +2,7 @@ use super::*;
 
 #[test]
 fn a_date_with_no_year_is_blamed_itself() {
-    let lines = [HEADINGS, "2024-06-13,17:00,30,4,8", "12/14,18:00,30,4,8"];
+    let lines = [HEADINGS, "12/14,18:00,30,4,8", "2024-06-13,17:00,30,4,8"];
     let Err(ImportError::LeftOut(lost)) = read(&lines, json!({})) else { panic!("nothing is lost") };
     assert_eq!(lost[0].reason, "Date: \"12/14\" has no year");
 }
@@ -176,4 +176,14 @@ fn an_activity_in_another_zone_than_its_citys_is_saved_only_on_the_drivers_word(
 
     let why = "timezone: \"UTC\" is in UTC, and the time zone is not known";
     assert_eq!(starts(["America/Toronto", "UTC"], json!({"city": {"value": "toronto"}})), ["11:00", why]);
+}
+
+#[test]
+fn a_range_may_have_a_bare_hour_at_either_end() {
+    let rows = ["2024-06-13,7 to 7:25pm", "2024-06-13,9:25pm-10", "2024-06-14,11-12:05 PM"];
+    assert_eq!(
+        times("Date,Time", &rows, json!({})),
+        ["2024-06-13 19:00 25", "2024-06-13 21:25 35", "2024-06-14 11:00 65"]
+    );
+    assert_eq!(times("Date,Time", &rows[..1], json!({})), ["2024-06-13 19:00 25"]);
 }

@@ -5,7 +5,7 @@ use super::*;
 const BASE: &str = "Date,Time,Minutes,Miles,Pay\n6/13/2024,5:30 PM,20,4,8.25\n6/13/2024,6:10 PM,25,5,11.50\n\
                     6/17/2024,7:00 PM,18,3,6.75\n6/17/2024,7:40 PM,30,7,13.00";
 const CARRIED: &str = "Date,Time,Minutes,Miles,Pay\n6/13/2024,11:30 AM,20,4,8.25\n,12:10 PM,25,5,11.50\n\
-                       ,5:00 PM,18,3,6.75\n,7:40 PM,30,7,13.00";
+                       ,1:00 PM,18,3,6.75\n,2:40 PM,30,7,13.00";
 
 /// A table with one more column: its heading, and then its cells.
 fn beside(table: &str, column: [&str; 5]) -> String {
@@ -119,23 +119,42 @@ fn a_long_line_is_not_copied_for_each_row_that_it_puts_in_doubt() {
     }
 }
 
-mod open_bugs {
-    use super::*;
+#[test]
+fn an_activity_with_both_ends_in_another_state_counts_in_the_city_only_on_the_drivers_word() {
+    let [here, away] = ["1 Oak St, Gary, IN 46402, USA", "2 Elm St, Houston, TX 77002, USA"];
+    let ride = |[from, to]: [&str; 2]| json!({"start_location": {"formatted_address": from}, "end_location": {"formatted_address": to}});
+    let argyle = activities(json!([[here, here], [here, away], [away, away]].map(ride)));
+    assert_eq!(proposed(read(&[&argyle], json!({}))), [("other_state", vec![3])]);
+    assert_eq!(["yes", "no"].map(|it| trips(&[&argyle], saying(&[("other_state", it)])).len()), [3, 2]);
+}
 
-    /// FJ7. Chicago's clock showed 16:30, but some programs write one offset all year beside the right time.
-    #[test]
-    #[should_panic(expected = "it is saved as it stands")]
-    fn the_offset_of_the_other_season_is_asked_about() {
-        let table = ["Start,Minutes,Miles,Pay", "2024-01-13T17:30:00-05:00,20,4,8.25"];
-        assert!(read(&table, json!({})).is_err(), "it is saved as it stands");
+#[test]
+fn a_title_is_corrected_as_any_cell_is() {
+    let corrected = |title, column, text| read(&[title, BASE], json!({"cells": [[1, column, text]]}));
+    for (title, column, text) in [
+        ("Weekly bonus $8", "Date", ""),
+        ("Week 24,,\"bonus, $8\"", "Minutes", "June"),
+        ("Earnings in pesos", "Date", "Earnings"),
+        ("Some were cancelled", "Date", ""),
+    ] {
+        assert!(read(&[title, BASE], json!({})).is_err(), "{title}");
+        let Imported { trips, skipped, .. } = corrected(title, column, text).unwrap();
+        assert_eq!((trips.len(), skipped.len()), (4, 0), "{title}");
     }
+    assert!(matches!(corrected("Week 24,bonus $8", "Date", ""), Err(ImportError::LeftOut(_))));
+    assert!(matches!(corrected("Week 24", "Time", "bonus $8"), Err(ImportError::LeftOut(_))));
+}
 
-    /// FJ7.
-    #[test]
-    #[should_panic(expected = "it is saved as it stands")]
-    fn an_activity_with_both_ends_in_another_state_is_asked_about() {
-        let place = json!({"formatted_address": "2 Elm St, Houston, TX 77002, USA"});
-        let argyle = activities(json!([{"start_location": place, "end_location": place}]));
-        assert!(read(&[&argyle], json!({})).is_err(), "it is saved as it stands");
-    }
+#[test]
+fn a_further_column_of_unknown_words_beside_our_own_is_asked_about() {
+    let table = |heading: &str, cells: [&str; 2]| {
+        let row = |at: usize| {
+            format!("2024-06-1{at}T12:00:00-05:00,chicago,uber,ride,900,0,5000,1000,0,0,,100,{}", cells[at])
+        };
+        let own = "started_at,city,platform,service,duration_s,wait_s,distance_m,base_pay_cents,tip_cents,bonus_cents,\
+                   rider_fare_cents,surge_pct";
+        open(&[&format!("{own},{heading}"), &row(0), &row(1)], json!({})).questions().len()
+    };
+    assert_eq!([table("ergebnis", ["fertig", "abgebrochen"]), table("ergebnis", ["", "abgebrochen"])], [1, 1]);
+    assert_eq!([table("quelle", ["app", "app"]), table("language", ["fr", "en"])], [0, 0]);
 }

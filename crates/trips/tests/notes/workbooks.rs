@@ -11,6 +11,10 @@ const RELATIONSHIPS: &str = "http://schemas.openxmlformats.org/officeDocument/20
 
 /// Three trips, with what their cells of tips hold. `foot` follows the cells, and `settings` the list of sheets.
 fn workbook(tips: [&str; 3], foot: &str, settings: &str) -> Result<Imported, ImportError> {
+    with_hidden_sheet(tips, foot, settings, "")
+}
+
+fn with_hidden_sheet(tips: [&str; 3], foot: &str, settings: &str, hidden: &str) -> Result<Imported, ImportError> {
     let texts =
         |line: &str| String::from_iter(line.split(',').map(|it| format!("<c t='inlineStr'><is><t>{it}</t></is></c>")));
     let trip = |(at, tip): (usize, &&str)| {
@@ -18,15 +22,20 @@ fn workbook(tips: [&str; 3], foot: &str, settings: &str) -> Result<Imported, Imp
     };
     let rows = format!("<row>{}</row>", texts(&format!("{HEADINGS},Tip")))
         + &String::from_iter(tips.iter().enumerate().map(trip));
-    let link = |kind, target| {
-        format!("<Relationships><Relationship Id='a' Type='{RELATIONSHIPS}/{kind}' Target='{target}'/></Relationships>")
-    };
-    let sheets = format!("<sheets xmlns:r='{RELATIONSHIPS}'><sheet name='June' sheetId='1' r:id='a'/></sheets>");
+    let link = |id, kind, target| format!("<Relationship Id='{id}' Type='{RELATIONSHIPS}/{kind}' Target='{target}'/>");
+    let links = |all: &[String]| format!("<Relationships>{}</Relationships>", all.concat());
+    let sheets = "<sheet name='June' sheetId='1' r:id='a'/><sheet name='Lists' sheetId='2' state='hidden' r:id='b'/>";
+    let sheet_links =
+        [link("a", "worksheet", "worksheets/sheet1.xml"), link("b", "worksheet", "worksheets/sheet2.xml")];
     let mut zip = ZipWriter::new(Cursor::new(Vec::new()));
     for (name, text) in [
-        ("_rels/.rels", link("officeDocument", "xl/workbook.xml")),
-        ("xl/workbook.xml", format!("<workbook>{sheets}{settings}</workbook>")),
-        ("xl/_rels/workbook.xml.rels", link("worksheet", "worksheets/sheet1.xml")),
+        ("_rels/.rels", links(&[link("a", "officeDocument", "xl/workbook.xml")])),
+        (
+            "xl/workbook.xml",
+            format!("<workbook><sheets xmlns:r='{RELATIONSHIPS}'>{sheets}</sheets>{settings}</workbook>"),
+        ),
+        ("xl/_rels/workbook.xml.rels", links(&sheet_links)),
+        ("xl/worksheets/sheet2.xml", format!("<worksheet><sheetData>{hidden}</sheetData></worksheet>")),
         ("xl/worksheets/sheet1.xml", format!("<worksheet><sheetData>{rows}</sheetData>{foot}</worksheet>")),
     ] {
         zip.start_file(name, SimpleFileOptions::default()).unwrap();
@@ -64,4 +73,11 @@ fn a_conditional_format_of_the_newer_form_puts_its_own_rows_in_doubt() {
         "<x14:cfRule type='expression'><xm:f>Other!A1</xm:f><x14:dxf><font><strike/></font></x14:dxf></x14:cfRule>";
     assert_eq!(doubts(ruled(struck)), [2, 3].map(|row| (row, "a conditional format may mark it".to_owned())));
     assert_eq!(ruled("<x14:cfRule type='dataBar'/>").unwrap().trips.len(), 3);
+}
+
+#[test]
+fn only_the_sheet_that_is_read_must_keep_within_the_last_column() {
+    let (tip, far) = ("<c><v>1</v></c>", "<c r='ZZ4'><v>1</v></c>");
+    assert_eq!(with_hidden_sheet([tip; 3], "", "", &format!("<row r='4'>{far}</row>")).unwrap().trips.len(), 3);
+    assert!(matches!(workbook([tip, tip, far], "", ""), Err(ImportError::LargeWorkbook)));
 }
