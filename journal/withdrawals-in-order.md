@@ -32,5 +32,4 @@ If a decree or a loss has renumbered them, it is done if the log has any withdra
 **What it costs.** A `withdraw` that is stopped after its notice takes effect if its driver sends new trips within the hour, and the command does not say so. It could always take effect after being stopped, but only if its entry had left.
 A withdrawal that loses its number to another upload takes one more batch. A sender behind a notice takes one entry's time, where it took up to a minute.
 
-**What is left.** A page that was closed before its notice left, and is opened after another device has sent a file, takes back only what its driver had been shown. If that file repeated those trips, only its others count.
-The page cannot tell such a file from a corrected one, and must not take that.
+**What was left.** A page that was closed before its notice left could take back a part of a later file. It [now takes nothing, and says so](bugs/KB1-RC1-a-late-page-withdraws.md).

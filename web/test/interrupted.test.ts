@@ -55,14 +55,41 @@ test("a withdrawal goes on when the driver opens another section", async () => {
   await seeSaved(page, 0);
 });
 
-test("it goes on when the page is next opened, and spares trips that were sent from elsewhere since", async () => {
+test("it goes on when the page is next opened", async () => {
+  const next = await reopened(await withdrawingOffline());
+  await see(next, "Your trips have been taken back");
+  await press(next, "Receipts");
+  await seeSaved(next, 0);
+});
+
+test("it then leaves whole a file that was sent from elsewhere since, and the driver is told", async () => {
   const [page, { network }] = [await withdrawingOffline(), stage];
   const key = network.write("driver.key", await download(page, "Download the key file"));
   await network.run("contribute", network.write("later.zip", uberExport("Miami", 8).zip), "--key", key);
   const next = await reopened(page);
-  await see(next, "Your trips have been taken back");
+  await see(next, /Your trips have been taken back|More trips of yours are saved/);
   await press(next, "Receipts");
-  await seeSaved(next, 3);
+  await seeSaved(next, 8);
+  await see(next, "so none has been taken back");
+  await takeBack(next, 8);
+  await seeSaved(next, 0);
+});
+
+test("a tab that was cut off does not take the corrected file, once another tab has finished its withdrawal", async () => {
+  const page = await withdrawingOffline();
+  await page.route("**", (route) => route.abort());
+  await page.context().setOffline(false);
+  const other = await page.context().newPage();
+  await other.goto(stage.network.url);
+  await see(other, "You can add a corrected file now");
+  await press(other, "Add trips");
+  await send(other, 8);
+  await see(other, "8 trips saved");
+  await page.unroute("**");
+  await page.bringToFront();
+  await see(page, "Your trips have been taken back");
+  const key = stage.network.write("driver.key", await download(page, "Download the key file"));
+  assert.equal((await stage.network.run("withdraw", "--key", key))[0].event, "withdrawn", "they are gone already");
 });
 
 test("it is promised to go on only once the device has stored it, and another open tab then takes it up", async () => {

@@ -8,9 +8,8 @@ import type { Pool } from "../src/pool/pool.ts";
 import { sleep } from "../src/pool/trouble.ts";
 import { Courier, bearsOut, hasLapsed } from "../src/saving/courier.ts";
 import type { Remembered, Shelf } from "../src/saving/driver.ts";
-import { withdraw } from "../src/saving/withdraw.ts";
 import type { Bytes } from "../src/sharing/borsh.ts";
-import { enrolled, impatient, patient } from "./support/driver.ts";
+import { enrolled, impatient, patient, withdrawAll } from "./support/driver.ts";
 
 /** A device's own, with what it had to begin with. */
 function shelf(kept?: Remembered): Shelf & { kept?: Remembered } {
@@ -54,7 +53,7 @@ test("a returning driver fetches only the last upload again, and a stale or fals
   const [first] = stale!.uploads;
   const foreign = shelf({ ...stale!, uploads: [{ ...first, tags: "", link: "00".repeat(32) }] });
   assert.equal((await send(newPool(), 204, patient, false, foreign)).new_trips, 0);
-  await withdraw(newPool(), patient, newDriver());
+  await withdrawAll(newPool(), newDriver());
   assert.equal((await send(newPool(), 100, patient, false, phone)).new_trips, 100);
   assert.equal(await count(), 100);
 });
@@ -94,7 +93,7 @@ test("archived trips are known to old phones and new, keep their receipts, and c
   assert.equal((await send(newPool(), 162)).new_trips, 2);
   assert.equal(await count(), 162);
 
-  await withdraw(newPool(), patient, newDriver());
+  await withdrawAll(newPool(), newDriver());
   const driver = newDriver(phone);
   await new Courier(newPool(), driver, patient).recall();
   assert.deepEqual([driver.saved.size, hasLapsed(driver, receipt)], [0, true]);
@@ -135,6 +134,6 @@ test("once an object is given up, its trips can be sent again and the rest taken
   const spoil = (reply: Bytes) => reply.map((byte, at) => (at === reply.length - 1 ? byte ^ 1 : byte));
   await assert.rejects(send(tapped(newPool(), "/recall", spoil), 160, impatient(3)), /it waits/);
   assert.deepEqual([(await send(newPool(), 160)).new_trips, await count()], [70, 160]);
-  await withdraw(newPool(), patient, newDriver());
+  await withdrawAll(newPool(), newDriver());
   assert.deepEqual([(await send(newPool(), 5)).new_trips, await count()], [5, 5]);
 });

@@ -1,8 +1,8 @@
 // Taking one's trips back, for good or to send them again corrected.
 
-import { useEffect, useRef, useState } from "preact/hooks";
+import { useEffect, useState } from "preact/hooks";
 import type { Driver } from "../saving/driver.ts";
-import { withdraw } from "../saving/withdraw.ts";
+import { shownThrough, withdraw } from "../saving/withdraw.ts";
 import { doubting } from "../trips/remembering.ts";
 import { t } from "../ui/language.ts";
 import { Arrival } from "../ui/parts.tsx";
@@ -22,11 +22,9 @@ export type Withdrawal = ReturnType<typeof useWithdrawal>;
 /** The wish is kept in the wallet, so whichever tab is open carries it out, now or when the page is next opened. */
 export function useWithdrawal({ pool, wallet, amend }: Own) {
   const [[isDone, setDone], work] = [useState(false), useWork()];
-  // Only the tab that was asked may take uploads that the driver had not been shown. Days later they may be a new file.
-  const isAskedHere = useRef(false);
-  const mark = (withdrawing?: number) =>
+  const turn = (from: number | undefined, withdrawing: number | undefined) =>
     amend((kept) =>
-      kept.withdrawing === withdrawing
+      kept.withdrawing !== from
         ? kept
         : {
             ...kept,
@@ -38,21 +36,21 @@ export function useWithdrawal({ pool, wallet, amend }: Own) {
           },
     );
   useEffect(() => {
-    if (wallet.withdrawing === undefined) return;
-    const meant = isAskedHere.current ? undefined : { through: wallet.withdrawing, stopped: wallet.unconfirmed ?? [] };
-    isAskedHere.current = false;
+    const through = wallet.withdrawing;
+    if (through === undefined) return;
+    // Any tab may stop for days, and by then an upload that the driver was not shown may be their corrected file.
+    const meant = { through, stopped: wallet.unconfirmed ?? [] };
     work.start(async (watch) => {
       setDone(false);
-      await withdraw(pool, watch, driverOf(pool, wallet), meant).finally(() => watch.signal.aborted || mark(undefined));
+      await withdraw(pool, watch, driverOf(pool, wallet), meant).finally(
+        () => watch.signal.aborted || turn(through, undefined),
+      );
       setDone(true);
     });
   }, [wallet.withdrawing]);
   useEffect(() => setDone(false), [wallet.receipts?.length]);
   /** `driver` knows its uploads. */
-  const begin = (driver: Driver) => {
-    isAskedHere.current = true;
-    work.start(() => mark(driver.uploads.at(-1)!.position));
-  };
+  const begin = (driver: Driver) => void work.start(() => turn(undefined, shownThrough(driver)));
   return { work, isDone, begin };
 }
 

@@ -31,13 +31,13 @@ export const firstLeft = ({ uploads, firstKeyed }: Driver) =>
   Math.min(uploads.find(hasTrips)?.position ?? Infinity, firstKeyed);
 
 /**
- * Sends a withdrawal of what is left, up to a position. The page signs the proof unread: of the first upload's batch, or else of the
+ * Sends a withdrawal of what is left. The page signs the proof unread: of the first upload's batch, or else of the
  * driver's account in the archive. It names that batch or position itself, and the log takes no proof but of that.
  */
-export async function post(pool: Pool, driver: Driver, madeMs: number, until = Infinity) {
+export async function post(pool: Pool, driver: Driver, madeMs: number) {
   const { pseudonym, enrolment, secret, keyed, uploads } = driver;
   const fetch = (path: string, body: Bytes) => pool.gateways.call(path, body, (bytes) => bytes);
-  const taken = uploads.filter((upload) => hasTrips(upload) && upload.position <= until);
+  const taken = uploads.filter(hasTrips);
   const first = firstLeft(driver);
   const [domain, path, beginning] =
     first <= keyed

@@ -7,6 +7,7 @@ import type { Watch } from "../../src/pool/trouble.ts";
 import { Courier } from "../../src/saving/courier.ts";
 import { Driver, type Shelf } from "../../src/saving/driver.ts";
 import { enrol } from "../../src/saving/enrol.ts";
+import { shownThrough, withdraw } from "../../src/saving/withdraw.ts";
 import { unhex } from "../../src/sharing/borsh.ts";
 import { startNetwork } from "./network.ts";
 import { open } from "./reading.ts";
@@ -20,6 +21,12 @@ export const patient: Watch = { signal: new AbortController().signal, heldUp() {
 export function impatient(times: number): Watch {
   const stop = new AbortController();
   return { signal: stop.signal, heldUp: (trouble) => trouble && --times === 0 && stop.abort(new Error("it waits")) };
+}
+
+/** Takes back all that a driver has saved by now, as they would be shown it. */
+export async function withdrawAll(pool: Pool, driver: Driver) {
+  await new Courier(pool, driver, patient).recall();
+  await withdraw(pool, patient, driver, { through: shownThrough(driver), stopped: [] });
 }
 
 /** A network, and such a driver. */
