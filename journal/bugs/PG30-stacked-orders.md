@@ -1,6 +1,6 @@
 # PG30. Stacked orders counted their minutes twice
 
-**Status:** fixed within a file
+**Status:** fixed
 
 **Found by.** A test of the driver's page. Seven orders took 143 minutes and were saved as 178: $17.53 an hour for $21.82.
 
@@ -23,5 +23,25 @@ Its reference now halves those overlaps in SQL, and agreed with the importer on 
 
 **Test.** `crates/trips/tests/notes/copies.rs`, and `network/notes.rs` for what was saved whole.
 
-**Left.** A saved trip cannot be shortened, so orders that come in two uploads still count common minutes again.
-The saved one's tag has its span, so the later order could give up all the common time. That is the second option above: one that lies within the saved order would last a second, and pay thousands an hour. Refusing it loses its pay. Distances are as the driver gave them. Ledgerline's own columns are stored as they stand.
+## In two uploads
+
+A saved trip cannot be shortened, so orders that came in two uploads, as with a file for each app, still counted their common minutes twice. So did a second order that was noted later in the same file: it gave up its half, and the saved one kept all of its own.
+
+The saved one's tag has its start and its span, so the sender knows which seconds already count.
+
+| Option | Outcome |
+| --- | --- |
+| The later order always gives up the common time | Exact in sum. But one that lies within a saved order would last a second, and pay thousands an hour. |
+| It keeps at least the half that it would have in one file | Not built. Nothing is left out, and up to half of the overlap still counts twice. |
+| Refuse any file that overlaps a saved trip | Not built. Uber's zip and another app's notes cannot be put in one file, so one of them could never be sent. |
+| Tell the importer of the saved spans, and use its question | Not built. A page reads its file offline, and what is saved can change until the upload leaves. |
+| Use the answer `shared_time` for it | Not built. A list of rows is a no for the rest, so an answer about the file would have been a silent no here. |
+| **Ask when sending. A yes gives up the common time, if a quarter of the trip is left, and else leaves it out** | Chosen. The driver sees which it will be, and may keep the whole length. A quarter is what one of four orders keeps in one file. |
+
+New orders divide what the saved ones leave among themselves. A shortened trip keeps its tag, so it is known again in any file. An app's own handover of up to five minutes is not asked about, as within a file.
+All this takes a saved trip never to have shared time with a new one. A file that was saved in parts broke that, so a part now holds whole stacks.
+
+**Test.** `web/test/stacking.test.ts`, for the page and the command, and `network/notes.rs`.
+
+**Cost.** A question for each such file, and a script must give `--at-once`. The total is exact, but the earlier trip keeps all the common time, so it seems to pay less an hour and the later one more.
+An order that lies within a saved one counts only if its driver keeps its whole length, or withdraws and sends both together. Distances are as the driver gave them. Ledgerline's own columns are stored as they stand.

@@ -45,11 +45,11 @@ function answers(dice: Dice) {
 
 type Tagged = Map<string, Trip>;
 
-const tagged = (trips: Trip[]): Tagged =>
-  new Map(trips.map((trip) => [tagOf(new Uint8Array(32), schema.platforms, trip), trip]));
+const tag = (trip: Trip) => tagOf(new Uint8Array(32), schema.platforms, trip);
+const tagged = (trips: Trip[]): Tagged => new Map(trips.map((trip) => [tag(trip), trip]));
 
 const freshAfter = (first: Tagged, second: Tagged) =>
-  sift(new Map([...first.keys()].map((tag) => [tag, 0])), second, new Set()).fresh;
+  sift(new Map([...first.keys()].map((tag) => [tag, 0])), second, new Set(), tag).fresh;
 
 test("the page knows a file again, whichever answers are corrected", () => {
   const dice = new Dice(1);
@@ -108,6 +108,18 @@ test("a day's notes are known again though they have grown, and their date and t
     const fresh = freshAfter(day(before, minute, "2024-06-16", 12), day(after, minute, "2024-06-15", 10));
     assert.equal(fresh.length, after - before);
   }
+});
+
+test("a few trips of a routine are not new once their dates are corrected, and one that is like another by chance is", () => {
+  const fields = { city: { value: "chicago" }, platform: { value: "uber" }, service: { value: "ride" } };
+  const week = (...rows: string[]) => tagged(notes("Start,Minutes,Miles,Pay", ...rows).read({ fields }, schema).trips);
+  const others = (month: string) =>
+    [13, 14, 15, 16, 17, 18, 19].map((it) => `2024-${month}-${it} 13:${it},${it},3,${month}.${it}`);
+  const routine = (month: string, time: string) => [13, 14, 15].map((it) => `2024-${month}-${it} ${time},20,4,12`);
+  const saved = week(...others("06"), ...routine("06", "17:00"));
+  assert.equal(saved.size, 10);
+  assert.equal(freshAfter(saved, week(...others("07"), ...routine("07", "17:00"))).length, 7);
+  assert.equal(freshAfter(saved, week(...others("07"), ...routine("07", "18:25"))).length, 10);
 });
 
 test("the command knows a file again, whichever answers are corrected", async (context) => {

@@ -47,6 +47,22 @@ async function deliver(lie: (seat: number, piece: number) => Promise<string>) {
   }
 }
 
+test("a member that the log knows to be gone is not waited for, and one that is only behind gets its share", async (context) => {
+  const offered: number[] = Array(SEATS).fill(0);
+  const call = async (path: string) => {
+    const seat = Number(path.split("/")[1]);
+    await sleep(seat === 0 ? 60_000 : CALL_MS + seat);
+    return (offered[seat]++, { fate: "held" });
+  };
+  const members = offered.map((_, seat) => ({ id: String(seat) }) as Member);
+  const deal = async () => members.map(() => new Uint8Array());
+  const holds = members.map((_, seat) => seat !== 0 && seat !== SEATS - 1);
+  const delivery = new Delivery(members, { nonce: "", manifest: new Uint8Array(), pieces: 2, deal }, holds);
+  const took = await timed(context, () => delivery.press({ call } as unknown as Gateways, async () => {}));
+  assert.deepEqual(offered.slice(1), Array(SEATS - 1).fill(2));
+  assert.ok(took < 4 * CALL_MS, `it took ${took} ms`);
+});
+
 const LIES = {
   "answer at once": async () => "held",
   "forget each tenth piece": async (_: number, piece: number) => (piece % 10 === 9 ? "unknown" : "held"),

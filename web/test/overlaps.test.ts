@@ -71,6 +71,9 @@ const overlapping = (trips: string[]): Sent => ({
   said: { ...SAID, real_trips: "all", shared_time: "yes" },
 });
 
+/** The same notes of another kind of work, so that no trip is a saved one in all but its start. */
+const delivered = (sent: Sent): Sent => ({ ...sent, said: { ...sent.said, service: "delivery" } });
+
 const TEN = notes(["10:00,uber"]);
 const APART = "0 0 5 20, 30 30 35 50, 60 60 65 80";
 const [FIRST, AGAIN] = ["2024-11-03T01:30:00-05:00", "2024-11-03T01:30:00-06:00"];
@@ -101,7 +104,7 @@ const CASES: [string, Sent, Sent, number, number][] = [
     1,
     1,
   ],
-  ["notes repeat an export", uber(APART), notes(["09:03,uber", "09:31,uber", "11:00,uber"]), 4, 2],
+  ["notes repeat an export", uber(APART), delivered(notes(["09:03,uber", "09:31,uber", "11:00,uber"])), 4, 2],
   ["Ledgerline's columns repeat an export", uber(APART), columns("2024-06-02T09:00:00-05:00", FIRST), 4, 1],
   [
     "another app had the driver at the same time",
@@ -113,7 +116,7 @@ const CASES: [string, Sent, Sent, number, number][] = [
   [
     "among other work, a routine has a day that is another's with day and month swapped",
     notes(["01 10", "02 10", "03 10", "04 13", "05 14", "06 15"].map((it) => `2024-02-${it}:00,uber`)),
-    notes(["01 10", "02 10", "03 10", "04 16", "05 17", "06 18"].map((it) => `2024-03-${it}:00,uber`)),
+    delivered(notes(["01 10", "02 10", "03 10", "04 16", "05 17", "06 18"].map((it) => `2024-03-${it}:00,uber`))),
     12,
     0,
   ],
@@ -124,11 +127,11 @@ const CASES: [string, Sent, Sent, number, number][] = [
     6,
     0,
   ],
-  ["one trip follows another", notes(["10:00,uber"]), notes(["10:19,uber", "09:40,uber"]), 3, 0],
+  ["one trip follows another", notes(["10:00,uber"]), delivered(notes(["10:19,uber", "09:40,uber"])), 3, 0],
   ["a file has trips that overlap", notes(["10:00,uber"]), overlapping(["10:00,uber", "10:02,uber"]), 2, 0],
   ["those are in different uploads", notes(["08:30,lyft"]), overlapping(stacked), 141, 0],
   ["the clock shows an hour twice", notes([`${FIRST},uber`]), notes([`${FIRST},uber`, `${AGAIN},uber`]), 2, 0],
-  ["Ledgerline's columns differ in an offset", columns(FIRST), columns(AGAIN), 2, 0],
+  ["Ledgerline's columns differ in an offset", columns(FIRST), edited(columns(AGAIN), ",ride,", ",delivery,"), 2, 0],
   ["they have none", zoned("2024-06-02T09:00", "America/Chicago"), zoned("2024-06-02T09:00", "America/Denver"), 1, 1],
   ["they are put in a zone later", columns("2024-06-02T15:00:00Z"), zoned("2024-06-02T15:00Z", "US/Central"), 1, 1],
   ["that zone changes nothing", columns(FIRST), zoned(FIRST, "America/Chicago"), 1, 0],
@@ -189,7 +192,7 @@ let written = 0;
 const write = ({ texts }: Sent) =>
   Object.entries(texts).map(([name, text]) => network.write(`${written++}-${name}`, text));
 
-/** A new driver's two ways to send. Each gives the number of trips that it was told are left out. */
+/** A new driver's two ways to send. Each keeps every length, and gives the number of trips that it was told are left out. */
 async function newDriver() {
   const [charter, secret] = [{ ...network.charter, desk: network.url.slice(0, -1) }, randomBytes(32)];
   const enrolment = await enrol(charter, secret, (await network.invite()).split("=")[1]);
@@ -199,6 +202,7 @@ async function newDriver() {
     const fields = { ...(zone && { started_at: { zone }, service: { value: "ride" } }), ...values };
     const watch = { signal: new AbortController().signal, heldUp() {} };
     const courier = new Courier(new Pool(charter, () => {}), new Driver(secret, unhex(enrolment)), watch);
+    courier.atOnce = new Set();
     await courier.contribute(opened.read({ fields }, charter).trips, () => {});
     return courier.leftOut.length;
   };
@@ -206,7 +210,7 @@ async function newDriver() {
   const command = async (sent: Sent, ...answers: string[]) => {
     const said = sent.zone ? ["--timezone", sent.zone, "--set", "service=ride"] : [];
     said.push(...Object.entries(sent.said ?? {}).flatMap((it) => ["--set", it.join("=")]));
-    return (await send(write(sent), ...said, ...answers)).at(-1).left_out?.length ?? 0;
+    return (await send(write(sent), ...said, "--at-once=none", ...answers)).at(-1).left_out?.length ?? 0;
   };
   return { page, command };
 }
@@ -268,7 +272,7 @@ test("a row of one of several files is asked about, and answered for, by the nam
   const [, asked] = /--other-trips '(\S+eats.csv:2)'/.exec(await send(files).catch((it) => it.stderr))!;
   await assert.rejects(send(files, "--other-trips=2"), { code: 2, stderr: /which file/ });
   const saved = await fares();
-  await send(files, "--other-trips", asked);
+  await send(files, "--other-trips", asked, "--at-once=none");
   assert.equal(await fares(), saved + 1);
 });
 
@@ -350,6 +354,10 @@ const DOUBTS: [string, Sent, Sent][] = [
     on("2023-01-20 10:00", "2023-01-20 11:00", "2023-01-21 12:00"),
     on("2024-01-20 10:00", "2024-01-20 11:00", "2024-01-21 12:00"),
   ],
+  ["a lone trip's hour is corrected in Ledgerline's columns", own("17:30"), own("18:30")],
+  ["so are those of equal trips", own("13:10", "14:25"), own("15:10", "16:25")],
+  ["their dates are", own("13:10", "14:25"), edited(own("13:10", "14:25"), "06-02", "06-20", "06-20")],
+  ["they are, and have no offset", zoned("2024-06-02T09:00", "US/Central"), zoned("2024-06-09T09:00", "US/Central")],
   ["a longer order began in the same minute", TEN, edited(TEN, ",20,3,", ",35,6,")],
 ];
 

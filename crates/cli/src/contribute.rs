@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use clap::Args;
 use ledgerline_client::saving::Overlaps;
-use ledgerline_query::Schema;
+use ledgerline_query::{Origin, Schema};
 use ledgerline_trips::Run;
 use ledgerline_trips::import::{Imported, Place};
 
@@ -29,6 +29,9 @@ pub struct Contribute {
     /// These rows are other trips than the saved ones that they resemble, such as 4,7, or rides.csv:4 among several files. Give none if there are none
     #[arg(long, value_name = "ROWS", value_parser = rows)]
     other_trips: Option<Rows>,
+    /// These rows were driven during the saved trips that they overlap, and give up that time. Give none if they were not
+    #[arg(long, value_name = "ROWS", value_parser = rows)]
+    at_once: Option<Rows>,
     #[command(flatten)]
     mapping: Mapping,
 }
@@ -44,6 +47,17 @@ fn rows(text: &str) -> Result<Rows, std::num::ParseIntError> {
     text.split(',').filter(|&it| it != "none").map(str::trim).map(row).collect()
 }
 
+/// The indices of the trips that the rows of an option make.
+fn trips_in(rows: &Rows, places: &[Vec<Place>], option: &str) -> Result<HashSet<usize>, Failure> {
+    if let Some((_, row)) = rows.iter().find(|(file, _)| file.is_none()).filter(|_| are_in_several_files(places)) {
+        let why = format!("the trips are in several files, so say which file has row {row}, as FILE:{row}");
+        return Err(Failure::BadInput(format!("--{option}: {why}. Nothing was sent")));
+    }
+    let is_named =
+        |Place { file, row }: &Place| [None, Some(file.clone())].into_iter().any(|it| rows.contains(&(it, *row)));
+    Ok((0..places.len()).filter(|&index| is_named(&places[index][0])).collect())
+}
+
 impl Contribute {
     pub async fn run(self, options: &Options) -> anyhow::Result<()> {
         let home = options.home()?;
@@ -56,30 +70,26 @@ impl Contribute {
         let loader = own_loader(&home, self.key.clone())?;
         loader.prepare_for("");
         let (schema, options) = &learn_schema(&loader, options).await?;
-        let Some(Imported { trips, places, origin, .. }) = self.mapping.read(&self.files, schema, options.output())?
+        let Some(Imported { trips, places, mut origin, .. }) =
+            self.mapping.read(&self.files, schema, options.output())?
         else {
             let indices = self.other_trips.map(|rows| rows.into_iter().map(|(_, row)| row).collect());
             let loader = loader.with_overlaps(indices.map_or(Overlaps::Ask, Overlaps::Others));
             return send(options, &home, loader, &self.files[0], |path| self.mapping.open(path, schema)).await;
         };
-        let loader = loader.with_overlaps(self.overlaps(&places)?);
+        let others = self.other_trips.as_ref().map(|rows| trips_in(rows, &places, "other-trips")).transpose()?;
+        let loader = loader.with_overlaps(others.map_or(Overlaps::Ask, Overlaps::Others));
+        if let (Some(rows), Origin::Export { traits }) = (&self.at_once, &mut origin) {
+            let at_once = trips_in(rows, &places, "at-once")?;
+            for (index, traits) in traits.iter_mut().enumerate() {
+                traits.iter_mut().for_each(|it| it.is_at_once = Some(at_once.contains(&index)));
+            }
+        }
         let rows = trips.len() as u64;
         let run = Run { driver_id: String::new(), first_row: 0, rows, trips: Ok(trips), origin };
         let tally = Tally::new(options.output(), rows, places);
         let (tally, holdup) = deliver(options, &home, &loader, tally, std::iter::once(run)).await;
         Ok(tally.conclude(holdup)?)
-    }
-
-    /// What the driver has said of rows, as it applies to the trips that they make.
-    fn overlaps(&self, places: &[Vec<Place>]) -> Result<Overlaps, Failure> {
-        let Some(rows) = &self.other_trips else { return Ok(Overlaps::Ask) };
-        if let Some((_, row)) = rows.iter().find(|(file, _)| file.is_none()).filter(|_| are_in_several_files(places)) {
-            let why = format!("the trips are in several files, so say which file has row {row}, as FILE:{row}");
-            return Err(Failure::BadInput(format!("--other-trips: {why}. Nothing was sent")));
-        }
-        let is_named =
-            |Place { file, row }: &Place| [None, Some(file.clone())].into_iter().any(|it| rows.contains(&(it, *row)));
-        Ok(Overlaps::Others((0..places.len()).filter(|&index| is_named(&places[index][0])).collect()))
     }
 
     /// Reads as the real thing does, and fails where it would.

@@ -17,8 +17,8 @@ use ledgerline_trips::import::{
 use ledgerline_trips::{ReadError, Reader};
 use serde_json::json;
 
-pub use self::asking::quoted;
-use self::asking::{METRES_A_MILE, MOST_LISTED, advice, columns, described, open_statuses};
+use self::asking::{METRES_A_MILE, advice, columns, described, open_statuses};
+pub use self::asking::{MOST_LISTED, quoted};
 use crate::output::plain;
 use crate::{Failure, Output};
 

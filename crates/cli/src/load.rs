@@ -8,17 +8,17 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use clap::Args;
-use ledgerline_client::saving::ContributeError;
+use ledgerline_client::saving::{ContributeError, LeftOut};
 use ledgerline_client::{Holdup, files};
 use ledgerline_committee::Signature;
 use ledgerline_query::Schema;
 use ledgerline_trips::import::Place;
 use ledgerline_trips::{ReadError, Reader, Run};
-use serde_json::json;
+use serde_json::{Value, json};
 use tokio::sync::Notify;
 use tokio::time::timeout;
 
-use crate::export::quoted;
+use crate::export::{MOST_LISTED, quoted};
 use crate::home::{self, key_path};
 use crate::{Failure, Home, LoadError, Loaded, Loader, Options, Output, Progress};
 
@@ -27,12 +27,14 @@ const STALL: Duration = Duration::from_secs(300);
 const ADVICE: &str = "It is safe to send the file again: no trip counts twice";
 const RIVAL: &str = "you have sent a trip at that time before, and it differs. To correct it, withdraw and send again. \
                      If it is another trip, see --other-trips";
+const WITHIN: &str = "nearly all of its time is that of saved trips, which cannot be shortened. To count it, withdraw, and send \
+                      them all in one file";
 
 #[derive(Args)]
 pub struct Load {
     /// CSV or Parquet. Each run of rows with one driver_id is one contribution
     file: PathBuf,
-    /// Leave an extra column unread, though it looks like money or a status
+    /// Leave an extra column unread, though it may be money or a status
     #[arg(long = "ignore", value_name = "COLUMN")]
     ignored: Vec<String>,
 }
@@ -212,6 +214,11 @@ impl Tally {
                 self.failed += 1;
                 line["in_doubt"] = self.ask(indices.iter().map(|index| first_row as usize + index)).into();
             }
+            Err(ref error @ LoadError::Contribute(ContributeError::Overlapping(ref trips))) => {
+                line["error"] = error.to_string().into();
+                self.failed += 1;
+                line["overlapping"] = self.ask_about_time(trips).into();
+            }
             Err(error) => {
                 line["error"] = error.to_string().into();
                 self.failed += 1;
@@ -223,8 +230,8 @@ impl Tally {
             }
         }
         if !left_out.is_empty() {
-            left_out.iter().for_each(|&row| self.leave_out(row));
-            line["left_out"] = left_out.into();
+            left_out.iter().for_each(|&(row, why)| self.leave_out(row, why));
+            line["left_out"] = left_out.into_iter().map(|(row, _)| row).collect();
         }
         if !missing.is_empty() {
             self.progress.say(format!(
@@ -236,8 +243,8 @@ impl Tally {
         self.output.record(&line);
     }
 
-    /// Puts some trips to the driver, and returns the numbers of their rows.
-    fn ask(&mut self, indices: impl Iterator<Item = usize>) -> Vec<usize> {
+    /// The numbers of some trips' rows, and the same as an option takes them.
+    fn rows_of(&self, indices: impl Iterator<Item = usize>) -> (Vec<usize>, String) {
         let indices = Vec::from_iter(indices);
         let rows = Vec::from_iter(indices.iter().map(|&index| self.places.get(index).map_or(index, |it| it[0].row)));
         let list = if are_in_several_files(&self.places) {
@@ -246,6 +253,12 @@ impl Tally {
         } else {
             Vec::from_iter(rows.iter().map(usize::to_string)).join(",")
         };
+        (rows, list)
+    }
+
+    /// Puts some trips to the driver, and returns the numbers of their rows.
+    fn ask(&mut self, indices: impl Iterator<Item = usize>) -> Vec<usize> {
+        let (rows, list) = self.rows_of(indices);
         let counting = if self.places.is_empty() { ", counting from 0," } else { "" };
         let question = format!(
             "row {list}{counting} may be work that you have sent before: a saved trip overlaps it, or differs only in its \
@@ -255,15 +268,32 @@ impl Tally {
         rows
     }
 
-    fn leave_out(&mut self, row: u64) {
+    /// The same for trips that overlap saved ones, each with the seconds that it would keep.
+    fn ask_about_time(&mut self, trips: &[(usize, Option<u32>)]) -> Vec<Value> {
+        let (rows, list) = self.rows_of(trips.iter().map(|it| it.0));
+        let outcomes = || rows.iter().zip(trips).map(|(row, (_, kept_s))| (row, kept_s));
+        let mut question = format!(
+            "row {list} overlaps a trip that you saved earlier. If you drove them at once, give --at-once {list}, so that no \
+             minute counts twice. To keep its whole length, give --at-once none"
+        );
+        question.extend(outcomes().take(MOST_LISTED).map(|(row, kept_s)| match kept_s {
+            Some(seconds) => format!("\nRow {row} would keep {:.0} minutes.", f64::from(*seconds) / 60.0),
+            None => format!("\nRow {row} would be left out: {WITHIN}."),
+        }));
+        self.failure.get_or_insert((false, question));
+        outcomes().map(|(row, kept_s)| json!({"row": row, "duration_s": kept_s})).collect()
+    }
+
+    fn leave_out(&mut self, row: u64, why: LeftOut) {
         self.left_out += 1;
+        let reason = if why == LeftOut::Rival { RIVAL } else { WITHIN };
         if let Some(places) = self.places.get(row as usize) {
             for Place { file, row } in places {
-                self.output.record(&json!({"event": "skipped", "file": file, "row": row, "reason": RIVAL}));
-                self.progress.say(format!("Left out row {row} of {file}: {RIVAL}"));
+                self.output.record(&json!({"event": "skipped", "file": file, "row": row, "reason": reason}));
+                self.progress.say(format!("Left out row {row} of {file}: {reason}"));
             }
         } else {
-            self.progress.say(format!("Left out row {row}, counting from 0: {RIVAL}"));
+            self.progress.say(format!("Left out row {row}, counting from 0: {reason}"));
         }
     }
 

@@ -4,7 +4,9 @@ use std::collections::{HashMap, VecDeque};
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use ledgerline_client::saving::{ContributeError, Courier, Driver, Overlaps, Receipt, WithdrawError, Withdrawn};
+use ledgerline_client::saving::{
+    ContributeError, Courier, Driver, LeftOut, Overlaps, Receipt, WithdrawError, Withdrawn,
+};
 use ledgerline_client::{Client, files};
 use ledgerline_committee::{PublicKey, Signature, SigningKey};
 use ledgerline_ledger::Enrolment;
@@ -34,8 +36,8 @@ pub struct Loaded {
     pub rows: u64,
     /// Its acknowledgement, or why there is none.
     pub outcome: Result<Receipt, LoadError>,
-    /// The indices of the rows that were left out, because the driver had sent that work in another form.
-    pub left_out: Vec<u64>,
+    /// The indices of the rows that were left out.
+    pub left_out: Vec<(u64, LeftOut)>,
     /// See [`Driver::missing_from`]. Only an export is held to that.
     pub missing: Vec<String>,
 }
@@ -241,7 +243,8 @@ impl Shared {
             |trips: &Vec<_>| driver.missing_from(self.client.replica().format(None).schema(), trips, &origin);
         let missing =
             exported.iter().filter(|_| outcome.is_ok()).flat_map(missing_from).map(|it| it.to_string()).collect();
-        let left_out = outcome.iter().flat_map(|(_, rivals)| rivals).map(|&index| first_row + index as u64).collect();
+        let left_out =
+            outcome.iter().flat_map(|it| &it.1).map(|&(index, why)| (first_row + index as u64, why)).collect();
         let outcome = outcome.map(|(receipt, _)| receipt);
         let loaded = Loaded { driver_id, pseudonym: driver.pseudonym(), first_row, rows, outcome, left_out, missing };
         (driver, loaded)

@@ -1,18 +1,19 @@
 // Sending trips, and showing how that is going.
 
 import { useEffect, useMemo, useState } from "preact/hooks";
-import { Courier, InDoubt, Lapsed, PART, type Progress, type Receipt } from "../saving/courier.ts";
+import { Courier, InDoubt, Lapsed, Overlapping, PART, type Progress, type Receipt } from "../saving/courier.ts";
 import type { Driver } from "../saving/driver.ts";
 import { missing } from "../saving/missing.ts";
 import { paddedRows } from "../saving/row.ts";
 import { sift } from "../saving/sifting.ts";
+import type { Stacked } from "../saving/stacking.ts";
 import { tolerated } from "../sharing/dealing.ts";
 import type { Trip } from "../trips/trip.ts";
 import { t } from "../ui/language.ts";
 import { Arrival } from "../ui/parts.tsx";
 import { Doing, useWork } from "../ui/work.tsx";
 import { Changed, Lacked, Rivals } from "./differing.tsx";
-import { Overlaps } from "./overlaps.tsx";
+import { AtOnce, Overlaps, Within } from "./overlaps.tsx";
 import { KeepReceipt } from "./receipts.tsx";
 import type { Wallet } from "./store.ts";
 import { begin, note, settled } from "./unconfirmed.tsx";
@@ -47,7 +48,7 @@ interface Sending {
 function sorted({ charter }: Own["pool"], driver: Driver | undefined, trips: Trip[]) {
   if (!driver?.saved.size) return { offered: trips, changed: [], lacked: [] };
   const tagged = new Map(trips.map((it) => [driver.tag(charter, it), it]));
-  const { fresh, doubtful, rivals } = sift(driver.saved, tagged, new Set());
+  const { fresh, doubtful, rivals } = sift(driver.saved, tagged, new Set(), (it) => driver.tag(charter, it));
   doubtful.forEach((tag) => rivals.delete(tag));
   const tripsOf = (tags: string[]) => tags.map((tag) => tagged.get(tag)!);
   return {
@@ -88,17 +89,20 @@ export function Contribute({
   // stopped had 192 of its 600 trips saved. Tick it for a long file on a poor connection, or one of over 40,960 rows.
   // See journal/bugs/K61-smaller-promises.md.
   const [inParts, setInParts] = useState(false);
-  const [leftOut, setLeftOut] = useState<Trip[]>([]);
+  const [{ leftOut, within }, setLeftOut] = useState({ leftOut: [] as Trip[], within: [] as Trip[] });
   const [inDoubt, setInDoubt] = useState<Trip[]>();
+  const [overlapping, setOverlapping] = useState<{ trips: Stacked[]; others?: Set<Trip> }>();
   useEffect(() => onSending(work.busy), [work.busy]);
-  const send = (others?: Set<Trip>) =>
+  const send = (others?: Set<Trip>, atOnce?: Set<Trip>) =>
     work.start(async (watch) => {
       setInDoubt(undefined);
+      setOverlapping(undefined);
       setReceipt(undefined);
       const driver = driverOf(pool, wallet);
       const courier = new Courier(pool, driver, watch);
       courier.offered = offered;
       courier.others = others;
+      courier.atOnce = atOnce;
       let end = () => {};
       const ended = new Promise<void>((wake) => (end = wake));
       watch.signal.addEventListener("abort", end);
@@ -122,24 +126,27 @@ export function Contribute({
         }
         const got = await courier.contribute(trips, report, inParts);
         await amend((kept) => settled(noted(kept), [...courier.drafted], got)).catch(() => setKept(false));
-        setLeftOut(courier.leftOut);
+        setLeftOut(courier);
         setReceipt(got);
       } catch (error) {
         // The driver is shown any other end of it here.
         if (!watch.signal.aborted) await amend(ending).catch(() => {});
         if (error instanceof Lapsed) setCorrected(driver);
-        if (!(error instanceof InDoubt)) throw error;
-        setInDoubt(error.trips);
+        if (error instanceof InDoubt) setInDoubt(error.trips);
+        else if (error instanceof Overlapping) setOverlapping({ trips: error.trips, others });
+        else throw error;
       } finally {
         end();
       }
     });
   if (inDoubt) return <Overlaps trips={inDoubt} onAnswer={send} />;
+  if (overlapping) return <AtOnce trips={overlapping.trips} onAnswer={(atOnce) => send(overlapping.others, atOnce)} />;
   if (receipt) {
     return (
       <>
         {receipt.trips > 0 && <Saved receipt={receipt} isKept={isKept} />}
         {leftOut.length > 0 && <Rivals trips={leftOut} onUphold={onUphold} onDispute={() => setInDoubt(leftOut)} />}
+        {within.length > 0 && <Within trips={within} />}
       </>
     );
   }

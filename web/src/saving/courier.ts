@@ -14,6 +14,7 @@ import { type Driver, isGone } from "./driver.ts";
 import { firstLeft, notices, openNotice, post } from "./notice.ts";
 import { Overtaken, Recall } from "./recall.ts";
 import { type Sifted, sift } from "./sifting.ts";
+import { type Stacked, stack, wholeStacks } from "./stacking.ts";
 
 /** How long the log is watched for an upload before it is pressed again, through another gateway. */
 const WATCH_MS = 8000;
@@ -65,6 +66,13 @@ export class InDoubt extends Error {
   }
 }
 
+/** Nor until they have said which of these they drove during the saved trips that they overlap. */
+export class Overlapping extends Error {
+  constructor(readonly trips: Stacked[]) {
+    super(`${trips.length} trips overlap saved ones`);
+  }
+}
+
 /** Nothing is sent, since trips that the driver was shown as saved have been withdrawn or lost. */
 export class Lapsed extends Refusal {
   constructor() {
@@ -77,8 +85,12 @@ export class Courier {
   offered?: Trip[];
   /** The driver's answer to `InDoubt`. */
   others?: Set<Trip>;
+  /** And to `Overlapping`. */
+  atOnce?: Set<Trip>;
   /** The trips that the last receipt is not for, because the driver had sent that work in another form. */
   leftOut: Trip[] = [];
+  /** And those that it is not for because saved trips have nearly all their time. */
+  within: Trip[] = [];
   /** The nonces of the uploads that were made here. */
   readonly drafted = new Set<string>();
   /** It is awaited before any share of an upload leaves. */
@@ -101,20 +113,24 @@ export class Courier {
     const { pool, driver } = this;
     const tagged = new Map(trips.map((trip) => [driver.tag(pool.charter, trip), trip]));
     const others = new Set([...(this.others ?? [])].map((trip) => driver.tag(pool.charter, trip)));
-    const sifted = () => sift(driver.saved, tagged, others);
+    const sifted = () => sift(driver.saved, tagged, others, (trip) => driver.tag(pool.charter, trip));
+    let within = new Map<string, number>();
     const offered = new Set(this.offered?.map((trip) => driver.tag(pool.charter, trip)) ?? tagged.keys());
     const unsaved = () => {
       const { fresh, doubtful } = sifted();
       if (fresh.some((tag) => !offered.has(tag) && !others.has(tag))) throw new Lapsed();
       if (doubtful.length > 0 && !this.others) throw new InDoubt(doubtful.map((tag) => tagged.get(tag)!));
-      return fresh.map((tag) => tagged.get(tag)!);
+      const stacking = stack(driver.saved, tagged, fresh, this.atOnce);
+      if (stacking.open.length > 0) throw new Overlapping(stacking.open);
+      within = stacking.within;
+      return stacking.sent;
     };
     report({ step: "recalling", saved: 0, moving: 0, sent: 0 });
     await this.recall();
     for (let left = unsaved(); left.length > 0; left = unsaved()) {
       if (await this.finishWithdrawal()) continue;
       this.watch.signal.throwIfAborted();
-      const [next, saved] = [inParts ? left.slice(0, PART) : left, tagged.size - left.length];
+      const [next, saved] = [inParts ? wholeStacks(left, PART) : left, tagged.size - left.length];
       if (rowsOf(next) > MAX_ROWS) throw new Refusal(t("These are too many to save at once. Save them in parts."));
       const sequence = driver.uploads.length;
       await this.upload(next, left.length - next.length, (step, sent) =>
@@ -123,8 +139,11 @@ export class Courier {
       // It may have been saved, and then taken back. To send it again would undo that.
       if (isGone(driver.uploads[sequence])) throw new Overtaken();
     }
-    this.leftOut = [...sifted().rivals.keys()].map((tag) => tagged.get(tag)!);
-    return pool.persist(this.watch, () => this.receipt(sifted()));
+    [this.leftOut, this.within] = [sifted().rivals, within].map((all) => [...all.keys()].map((it) => tagged.get(it)!));
+    return pool.persist(this.watch, () => {
+      const { saved, rivals } = sifted();
+      return this.receipt({ saved, rivals: new Map([...rivals, ...within]) });
+    });
   }
 
   /** A receipt for those of this device's earlier uploads that are saved, if any is. */
@@ -157,12 +176,12 @@ export class Courier {
 
   /**
    * Has a sequence number taken, if need be by an empty upload, and says whether it could be. No upload that was stopped can be saved
-   * under it afterwards. A notice also has the next sender withdraw all before it.
+   * under it afterwards. That upload is a notice, which also has the next sender withdraw all before it.
    */
-  async spend(sequence: number, isNotice: boolean): Promise<boolean> {
+  async spend(sequence: number): Promise<boolean> {
     const { found } = await this.pool.persist(this.watch, async () => this.learn((await this.partition()).members));
     if (sequence >= DRIVERS_UPLOADS || found.revoked) return false;
-    if (found.count === sequence) await this.upload([], 0, () => {}, isNotice);
+    if (found.count === sequence) await this.upload([], 0, () => {});
     return true;
   }
 
@@ -188,12 +207,7 @@ export class Courier {
   }
 
   /** Goes on until the log gives the next sequence number to an upload: this one, or one from another device. */
-  private async upload(
-    trips: Trip[],
-    later: number,
-    report: (step: Progress["step"], sent: number) => void,
-    isNotice = false,
-  ) {
+  private async upload(trips: Trip[], later: number, report: (step: Progress["step"], sent: number) => void) {
     const { pool, driver, watch } = this;
     const sequence = driver.uploads.length;
     const isTaken = async (members: Member[]) => (await this.learn(members)).found.count > sequence;
@@ -201,7 +215,7 @@ export class Courier {
     let cities: string[] = [];
     const isFor = (members: Member[]) => JSON.stringify(delivery?.members) === JSON.stringify(members);
     await pool.persist(watch, async () => {
-      const { members } = await this.partition();
+      const { members, holds } = await this.partition();
       if (delivery && (await isTaken(members))) return;
       const terms = await pool.terms();
       // A decree can drop cities, whose places then go to others.
@@ -211,8 +225,8 @@ export class Courier {
         const stray = trips.find(({ city }) => !cities.includes(city));
         if (stray) throw new Refusal(t("The volunteers turned it down: {0}.", `there is no city ${stray.city}`));
         report("splitting", 0);
-        const madeMs = isNotice ? (await pool.sitting()).timeMs : undefined;
-        delivery = new Delivery(members, draft(terms, members, driver, trips, randomBytes(32), madeMs));
+        const madeMs = trips.length === 0 ? (await pool.sitting()).timeMs : undefined;
+        delivery = new Delivery(members, draft(terms, members, driver, trips, randomBytes(32), madeMs), holds);
         this.drafted.add(delivery.draft.nonce);
         await this.onDraft?.({ sequence, nonce: delivery.draft.nonce, later });
       }

@@ -111,3 +111,14 @@ export function grouped<T, K>(all: T[], keys: (it: T) => K[]): Map<K, T[]> {
   for (const it of all) for (const key of keys(it)) (groups.get(key) ?? groups.set(key, []).get(key)!).push(it);
   return groups;
 }
+
+/** How many come before the first that fails, where all that pass come first. */
+export function partitionPoint<T>(all: T[], passes: (it: T) => boolean): number {
+  let [low, high] = [0, all.length];
+  while (low < high) {
+    const middle = (low + high) >> 1;
+    if (passes(all[middle])) low = middle + 1;
+    else high = middle;
+  }
+  return low;
+}

@@ -3,6 +3,7 @@
 import type { Trip } from "../trips/trip.ts";
 import { DAY_S, type Kept, NO_CHANCE, type Sent, grouped, reread } from "./rereading.ts";
 import { type Work, workOf } from "./tag.ts";
+import { twins } from "./twins.ts";
 
 const ROUNDING_S = 5 * 60;
 const ROUTINE = 3;
@@ -18,7 +19,12 @@ export interface Sifted {
 }
 
 /** `others` are the tags of the trips that the driver says are other work. */
-export function sift(saved: Map<string, number>, file: Map<string, Trip>, others: Set<string>): Sifted {
+export function sift(
+  saved: Map<string, number>,
+  file: Map<string, Trip>,
+  others: Set<string>,
+  tagOf: (trip: Trip) => string,
+): Sifted {
   const sent = [...file].map(([tag, trip]) => ({ ...workOf(tag), tag, trip }));
   const kept = [...saved].map(([tag, sequence]) => ({ ...workOf(tag), sequence }));
   const inFile = new Set(sent.map((it) => it.identity));
@@ -28,7 +34,11 @@ export function sift(saved: Map<string, number>, file: Map<string, Trip>, others
   const unsaved = sent.filter((it) => !repeated.has(it.identity));
   // The trips that the driver vouches for are signs against the rest, even once they are saved.
   const signs = sent.filter((it) => !repeated.has(it.identity) || others.has(it.tag));
-  const corrected = new Map([...moved(signs, rest, new Set(repeated.values())), ...reread(signs, rest)]);
+  const corrected = new Map([
+    ...twins(signs, rest, tagOf),
+    ...moved(signs, rest, new Set(repeated.values())),
+    ...reread(signs, rest),
+  ]);
 
   const sifted: Sifted = { fresh: [], saved: new Map(), rivals: new Map(), doubtful: [] };
   for (const { tag, identity } of sent) if (repeated.has(identity)) sifted.saved.set(tag, repeated.get(identity)!);

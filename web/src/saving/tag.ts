@@ -2,7 +2,7 @@
 
 import { type Bytes, hex, u32, unhex } from "../sharing/borsh.ts";
 import { digest } from "../sharing/digest.ts";
-import { type Trip, encodeTrip, wallClock } from "../trips/trip.ts";
+import { type Trip, encodeTrip, wallClock, wholeSeconds } from "../trips/trip.ts";
 
 export const TAG_BYTES = 16;
 const EXPORT = 0x80;
@@ -19,7 +19,7 @@ export function tagOf(key: Bytes, platforms: string[], trip: Trip): string {
   view.setUint16(5, Math.max(1, Math.min(trip.span_s ?? trip.duration_s, 0xffff)), true);
   if (trip.shortest_leg_s !== undefined) tag[7] = Math.max(1, Math.min(Math.ceil(trip.shortest_leg_s / 60), 255));
   tag.set(digest("trip's amounts", key, u32(trip.distance_m), u32(trip.base_pay_cents)).subarray(0, 2), 8);
-  const whole = { ...trip, started_at: `${clock}+00:00`, duration_s: trip.duration_s + (trip.shared_s ?? 0) };
+  const whole = { ...trip, started_at: `${clock}+00:00`, duration_s: wholeSeconds(trip) };
   tag.set(digest("trip's tag", key, encodeTrip(whole)).subarray(0, 4), 10);
   view.setInt16(14, (ahead[0] === "-" ? -1 : 1) * (60 * Number(ahead.slice(1, 3)) + Number(ahead.slice(4))), true);
   return hex(tag);
@@ -40,6 +40,7 @@ export function workOf(tag: string) {
     span: view.getUint16(5, true),
     legMinutes: view.getUint8(7),
     amounts: view.getUint16(8),
+    digest: view.getUint32(10),
     instant: offset === NO_OFFSET ? undefined : start - 60 * offset,
     /** The same for equal trips, however they were read. */
     identity: `${platform} ${start} ${tag.slice(16)}`,

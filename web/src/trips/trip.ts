@@ -26,6 +26,8 @@ export interface Trip {
   is_platform_told?: boolean;
   /** Nor whether it is from the driver's own notes. */
   is_typed?: boolean;
+  /** Nor whether it is from Ledgerline's own columns, which the driver has completed. */
+  is_own?: boolean;
   /** Nor the seconds from its start to the other times of its row that could be taken for the start. */
   other_starts?: number[];
   /** Nor those to where other answers about the clock and the dates would have put it. */
@@ -37,6 +39,9 @@ export interface Trip {
 }
 
 export const pay = (trip: Trip) => trip.base_pay_cents + trip.tip_cents + trip.bonus_cents;
+
+/** Its length before it shared any with other trips. */
+export const wholeSeconds = (trip: Trip) => trip.duration_s + (trip.shared_s ?? 0);
 
 /** Cents an hour of paid time, rounded down. */
 export const hourlyPay = (trip: Trip) => Math.floor((pay(trip) * 3600) / trip.duration_s);

@@ -55,7 +55,7 @@ fn a_file_in_our_own_columns_counts_once_whatever_its_driver_says_of_it() {
         ("-05:00", "boston", "", chicago, false),
     ];
     for (earlier, (offset, city, first, second, differs)) in cases.into_iter().enumerate() {
-        let row = format!("me,2024-06-1{earlier}T12:00:00{offset},{city},lyft,ride,900,0,5000,1000,0,0,,100");
+        let row = format!("me,2024-06-1{earlier}T12:00:00{offset},{city},lyft,ride,900,0,500{earlier},1000,0,0,,100");
         send(&network, "contribute", &[HEADER, &row], first).ok();
         let again = send(&network, "contribute", &[HEADER, &row], second).ok();
         assert_eq!(network.totals()[0][0], earlier + 1, "{first}, and then {second}");

@@ -81,7 +81,7 @@ fn a_trip_that_resembles_a_saved_one_is_left_out_if_it_must_be_the_same_work_and
     notes(&["2024-06-01 09:10,9:40,5,11"], "").fails(2, "--other-trips 2");
     notes(&[second_order, redated], "").fails(2, "--other-trips 2,3");
     assert_eq!(network.totals()[0][0], 2);
-    assert_eq!(left_out(notes(&[second_order, redated], "--other-trips 2")), json!([1]));
+    assert_eq!(left_out(notes(&[second_order, redated], "--other-trips 2 --at-once 2")), json!([1]));
     assert_eq!(left_out(notes(&[redated], "--other-trips none")), json!([0]));
 
     // It is first read from its pickup and without some of its pay, and then rightly.
@@ -109,7 +109,7 @@ fn a_stack_counts_each_second_once_and_is_known_again_if_its_orders_were_saved_w
 
     let stack = ["2024-06-02 17:48,18:09,2,6", "2024-06-02 17:52,18:20,5,9"];
     notes(&stack[..1], "").ok();
-    notes(&stack[1..], "--other-trips 2").ok();
+    notes(&stack[1..], "--other-trips 2 --at-once none").ok();
     let saved = worked();
     let again = notes(&stack, STACKED).ok();
     assert_eq!((&again.last().unwrap()["left_out"], worked()), (&Value::Null, saved));
@@ -117,8 +117,9 @@ fn a_stack_counts_each_second_once_and_is_known_again_if_its_orders_were_saved_w
     // A second order that is noted later is no rival of the first.
     let stack = ["2024-06-03 13:11,13:35,6,11", "2024-06-03 13:13,13:46,6,11"];
     notes(&stack[..1], "").ok();
-    notes(&stack, STACKED).ok();
-    assert_eq!(worked()[0][0], 6);
+    notes(&stack, STACKED).fails(2, "Row 3 would keep 11 minutes");
+    notes(&stack, &format!("{STACKED} --at-once 3")).ok();
+    assert_eq!(worked(), json!([[6, (32 + 21 + 28 + 35) * 60]]));
 }
 
 #[test]

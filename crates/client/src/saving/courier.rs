@@ -44,6 +44,15 @@ pub struct Receipt {
     pub new_trips: usize,
 }
 
+/// Why one trip of a contribution is not saved. The driver must be told.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LeftOut {
+    /// They have sent that work before in another form.
+    Rival,
+    /// Nearly all of its time is that of saved trips.
+    Within,
+}
+
 /// Why a contribution is not saved.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ContributeError {
@@ -59,6 +68,10 @@ pub enum ContributeError {
     /// The driver must say whether the trips at these indices are other work than some that are saved.
     #[error("{} trips may have been sent before", .0.len())]
     InDoubt(Vec<usize>),
+    /// They must say whether the trips at these indices were driven during saved ones, by [`ledgerline_query::Traits::is_at_once`].
+    /// Each would then keep so many seconds, or else be left out.
+    #[error("{} trips overlap saved ones", .0.len())]
+    Overlapping(Vec<(usize, Option<u32>)>),
     /// t+1 members refuse it, so at least one honest member does.
     #[error("the committee refuses it: {0}")]
     Refused(Refusal),
@@ -136,15 +149,14 @@ impl Courier {
         Ok(self.contribute_from(driver, trips, &Origin::Columns, &Overlaps::Unattended).await?.0)
     }
 
-    /// The same for any kind of file. It also gives the indices of the trips that it has left out because the driver has
-    /// sent that work before in another form. The driver must be told of those.
+    /// The same for any kind of file. It also gives the indices of the trips that it has left out.
     pub async fn contribute_from(
         &self,
         driver: &mut Driver,
         trips: Vec<Trip>,
         origin: &Origin,
         overlaps: &Overlaps,
-    ) -> Result<(Receipt, Vec<usize>), ContributeError> {
+    ) -> Result<(Receipt, Vec<(usize, LeftOut)>), ContributeError> {
         self.prepare_for(driver.pseudonym());
         let format = self.client.replica().format(None);
         trips.iter().try_for_each(|trip| format.schema().check(trip)).map_err(ContributeError::Trip)?;
@@ -181,7 +193,7 @@ impl Courier {
         &self,
         driver: &mut Driver,
         sending: &mut Sending<'_>,
-    ) -> Result<(Receipt, Vec<usize>), ContributeError> {
+    ) -> Result<(Receipt, Vec<(usize, LeftOut)>), ContributeError> {
         let Sending { trips, file, overlaps, .. } = *sending;
         let (pseudonym, replica) = (driver.pseudonym(), self.client.replica());
         loop {
@@ -202,9 +214,8 @@ impl Courier {
                 biased;
                 outcome = self.save(partition, &committee, driver, sending) => {
                     let standings = driver.sift(&replica.current().state, file, overlaps);
-                    let rivals = file.iter().zip(standings).filter(|it| matches!(it.1, Standing::Rival(_)));
                     driver.above.extend(file.iter().map(|it| it.tag).filter(|_| *overlaps != Overlaps::Unattended));
-                    return Ok((outcome?, rivals.map(|it| it.0.index).collect()));
+                    return Ok((outcome?, left_out(file, &standings)));
                 }
                 () = replica.until(reseated) => {}
             }
@@ -250,17 +261,15 @@ impl Courier {
                 return Ok(Receipt { position, new_trips });
             }
             let standings = driver.sift(&current.state, file, overlaps);
-            let doubtful = file.iter().zip(&standings).filter(|it| matches!(it.1, Standing::Doubtful(_)));
-            let doubtful = Vec::from_iter(doubtful.map(|it| it.0.index));
-            if !doubtful.is_empty() {
+            if let Some(question) = question(file, &standings) {
                 // The trips that they resemble may just have been withdrawn.
                 if std::mem::replace(&mut is_current, true) {
-                    return Err(ContributeError::InDoubt(doubtful));
+                    return Err(question);
                 }
                 self.client.catch_up().await;
                 continue;
             }
-            let new: Vec<_> = trips.iter().zip(&standings).filter(|it| *it.1 == Standing::New).map(|it| it.0).collect();
+            let (new, shortened): (Vec<_>, Vec<_>) = trips.iter().zip(&standings).filter_map(as_sent).unzip();
             if new.is_empty() {
                 let positions = BTreeSet::from_iter(standings.into_iter().filter_map(Standing::place));
                 let position = *positions.last().ok_or(ContributeError::Empty)?;
@@ -279,7 +288,8 @@ impl Courier {
             if self.finish_withdrawal(partition, committee, driver, current.tip.moment).await {
                 continue;
             }
-            let draft = Arc::new(self.draft(committee, driver, &new)?);
+            let dealt = new.iter().zip(&shortened).map(|(whole, shortened)| shortened.as_deref().unwrap_or(whole));
+            let draft = Arc::new(self.draft(committee, driver, &Vec::from_iter(dealt))?);
             sending.drafts.push((draft.clone(), new));
             self.upload((current.state.era(), partition), driver, &draft).await.map_err(ContributeError::Refused)?;
             if let Some(position) = draft.saved_at(driver) {
@@ -337,6 +347,42 @@ impl Courier {
         let window = lock(&self.windows).entry(partition).or_insert_with(|| Semaphore::new(WINDOW).into()).clone();
         window.acquire_many_owned(trips.clamp(LEAST_WEIGHT, WINDOW) as u32).await.expect("it is never closed")
     }
+}
+
+/// What the driver must answer first, if anything.
+fn question(file: &[Sent], standings: &[Standing<Position>]) -> Option<ContributeError> {
+    let (mut doubtful, mut overlapping) = (Vec::new(), Vec::new());
+    for (sent, standing) in file.iter().zip(standings) {
+        match *standing {
+            Standing::Doubtful(_) => doubtful.push(sent.index),
+            Standing::Beside(_, kept_s) => overlapping.push((sent.index, kept_s)),
+            _ => {}
+        }
+    }
+    let in_doubt = (!doubtful.is_empty()).then_some(ContributeError::InDoubt(doubtful));
+    in_doubt.or((!overlapping.is_empty()).then_some(ContributeError::Overlapping(overlapping)))
+}
+
+type Tagged = (Tag, Trip);
+
+/// A trip, if it is new, and what is sent in its place if it is shortened. Its tag is that of its whole length.
+fn as_sent<'a>((whole, standing): (&'a Tagged, &Standing<Position>)) -> Option<(&'a Tagged, Option<Box<Tagged>>)> {
+    match *standing {
+        Standing::New => Some((whole, None)),
+        Standing::Shortened(duration_s) => {
+            Some((whole, Some(Box::new((whole.0, Trip { duration_s, ..whole.1.clone() })))))
+        }
+        _ => None,
+    }
+}
+
+fn left_out(file: &[Sent], standings: &[Standing<Position>]) -> Vec<(usize, LeftOut)> {
+    let reason = |(sent, standing): (&Sent, &Standing<_>)| match standing {
+        Standing::Rival(_) => Some((sent.index, LeftOut::Rival)),
+        Standing::Within(_) => Some((sent.index, LeftOut::Within)),
+        _ => None,
+    };
+    file.iter().zip(standings).filter_map(reason).collect()
 }
 
 pub(super) async fn unless<T>(outdated: impl Future<Output = ()>, work: impl Future<Output = T>) -> Option<T> {

@@ -143,7 +143,7 @@ impl Driver {
     pub(super) fn sift(&self, state: &State, file: &[Sent], overlaps: &Overlaps) -> Vec<Standing<Position>> {
         let former =
             self.saved.iter().filter(|(_, at)| !state.rules_at(**at).has(Feature::PresentTags)).map(|(tag, _)| tag);
-        sift(&self.saved, &self.above, &with_former_tags(&self.tagging, former, file), overlaps)
+        sift(&self.tagging, &self.saved, &self.above, &with_former_tags(&self.tagging, former, file), overlaps)
     }
 
     /// The tags of an upload of `rows` rows, as its papers have them.

@@ -19,7 +19,7 @@ mod tag;
 mod vectors;
 mod withdrawing;
 
-pub use self::courier::{ContributeError, Courier, Receipt};
+pub use self::courier::{ContributeError, Courier, LeftOut, Receipt};
 pub use self::driver::Driver;
 pub use self::sifting::Overlaps;
 pub use self::withdrawing::{WithdrawError, Withdrawn};

@@ -3,16 +3,21 @@
 mod fractions;
 mod moving;
 mod rereading;
+mod stacking;
+mod twins;
 
 use std::collections::{HashMap, HashSet};
 use std::hash::Hash;
 
 use chrono::{DateTime, Datelike, Timelike, Weekday};
 use ledgerline_query::{Traits, Trip};
+use ledgerline_sharing::Seed;
 
 pub(super) use self::fractions::with_former_tags;
 use self::moving::moved;
 use self::rereading::reread;
+use self::stacking::stack;
+use self::twins::twins;
 use super::tag::{Tag, Work};
 
 pub(super) const DAY_S: i64 = 86_400;
@@ -55,32 +60,44 @@ impl Sent<'_> {
     fn is_typed(&self) -> bool {
         self.traits.is_some_and(|it| it.is_typed)
     }
+
+    /// Its length before it shared any with the other trips of its file.
+    fn whole_s(&self) -> u32 {
+        self.trip.duration_s + self.traits.and_then(|it| it.shared_s).unwrap_or(0)
+    }
 }
 
-/// What is to become of a trip. Each but the first has the place of a saved one.
+/// What is to become of a trip. `P` is the place of a saved one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Standing<P> {
     New,
+    /// It is new, and keeps so many seconds, since saved trips have the rest.
+    Shortened(u32),
     Saved(P),
     /// It differs from that one, but would count the same work again.
     Rival(P),
     /// Only the driver knows whether it would.
     Doubtful(P),
+    /// It is other work, which overlaps that one. If the driver says that they drove both at once, it keeps so many seconds.
+    Beside(P, Option<u32>),
+    /// They have said so, and it would keep too little.
+    Within(P),
 }
 
 impl<P> Standing<P> {
     pub fn place(self) -> Option<P> {
         match self {
-            Self::New => None,
-            Self::Saved(place) | Self::Rival(place) | Self::Doubtful(place) => Some(place),
+            Self::New | Self::Shortened(_) => None,
+            Self::Saved(at) | Self::Rival(at) | Self::Doubtful(at) | Self::Beside(at, _) | Self::Within(at) => Some(at),
         }
     }
 }
 
 /// The standing of each of one file's trips. A saved trip that the file repeats is nobody's rival: the file itself says
 /// that its other trips are other work, however they overlap. So it makes no difference in how many uploads a file is sent.
-/// `above` has the tags of the file's earlier contributions.
+/// `above` has the tags of the file's earlier contributions, and `key` made them all.
 pub(super) fn sift<P: Copy + Ord + Hash>(
+    key: &Seed,
     saved: &HashMap<Tag, P>,
     above: &HashSet<Tag>,
     file: &[Sent],
@@ -100,8 +117,9 @@ pub(super) fn sift<P: Copy + Ord + Hash>(
     // The trips that the driver vouches for are signs against the rest, even once they are saved.
     let is_vouched = |sent: &Sent| matches!(overlaps, Overlaps::Others(told) if told.contains(&sent.index));
     let unsaved = Vec::from_iter(file.iter().filter(|it| is_attended && (is_vouched(it) || place_of(it).is_none())));
-    let mut moved = moved(&unsaved, &others, &repeated.values().copied().collect());
-    moved.extend(reread(&unsaved, &others));
+    let mut corrected = HashMap::<_, _>::from_iter(twins(key, &unsaved, &others));
+    corrected.extend(moved(&unsaved, &others, &repeated.values().copied().collect()));
+    corrected.extend(reread(&unsaved, &others));
     let is_loose = is_attended || others.iter().any(|(other, _)| other.is_export());
 
     let standing = |sent: &Sent| {
@@ -113,13 +131,17 @@ pub(super) fn sift<P: Copy + Ord + Hash>(
         let later = others[others.partition_point(|(other, _)| other.start() < work.start() - reach)..].iter();
         let near = later.take_while(|(other, _)| other.start() <= work.start() + reach);
         let closest = near.filter_map(|&(other, place)| against(sent, other, place, is_attended)).min();
-        match (closest.or(moved.get(&sent.index).copied().map(Standing::Doubtful)), overlaps) {
+        match (closest.or(corrected.get(&sent.index).copied().map(Standing::Doubtful)), overlaps) {
             _ if is_vouched(sent) => Standing::New,
             (Some(Standing::Doubtful(place)), Overlaps::Others(_) | Overlaps::Unattended) => Standing::Rival(place),
             (standing, _) => standing.unwrap_or(Standing::New),
         }
     };
-    file.iter().map(standing).collect()
+    let mut standings = Vec::from_iter(file.iter().map(standing));
+    if is_attended {
+        stack(saved, file, &mut standings);
+    }
+    standings
 }
 
 /// How a trip stands to one saved trip, unless the two are plainly different work.

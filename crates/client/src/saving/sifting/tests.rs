@@ -36,6 +36,7 @@ fn tag_of(trip: &Trip, origin: Origin) -> Tag {
 
 fn standing(saved: Tag, tag: Tag, overlaps: Overlaps) -> Standing<u8> {
     sift(
+        &KEY,
         &HashMap::from([(saved, 7)]),
         &HashSet::new(),
         &[Sent { index: 0, trip: &trip("Z", 0), tag, former_tag: None, traits: None }],
@@ -76,13 +77,27 @@ fn a_driver_is_asked_about_a_trip_whose_offset_is_corrected() {
     assert_eq!(standing(saved, corrected, Overlaps::Ask), Standing::Doubtful(7));
 }
 
+#[test]
+fn a_lone_trip_in_our_own_columns_whose_start_is_corrected_is_asked_about_but_not_in_a_bulk_load() {
+    let saved = tagged("Z", 0, Origin::Columns);
+    let standing = |start: &str, tip_cents, overlaps| {
+        let trip = &Trip { started_at: start.parse().unwrap(), ..trip("Z", tip_cents) };
+        let sent = Sent { index: 0, trip, tag: tag_of(trip, Origin::Columns), former_tag: None, traits: None };
+        sift(&KEY, &HashMap::from([(saved, 7)]), &HashSet::new(), &[sent], &overlaps)[0]
+    };
+    for start in ["2024-03-01T18:30:00Z", "2024-03-08T17:30:00Z", "2025-07-19T09:14:00Z"] {
+        assert_eq!(standing(start, 0, Overlaps::Ask), Standing::Doubtful(7), "{start}");
+        assert_eq!([standing(start, 0, Overlaps::Unattended), standing(start, 50, Overlaps::Ask)], [Standing::New; 2]);
+    }
+}
+
 /// How a load finds a trip that an earlier release saved, by how each one's start ends and by its tip.
 fn standing_to_former(saved: &str, sent: &str, tip_cents: u32) -> Standing<u8> {
     let [saved, former, tag] =
         [(saved, 0), (sent, tip_cents), ("Z", tip_cents)].map(|(end, tip)| tagged(end, tip, Origin::Columns));
     let file = [Sent { index: 0, trip: &trip(sent, tip_cents), tag, former_tag: Some(former), traits: None }];
     let file = with_former_tags(&KEY, [saved].iter(), &file);
-    sift(&HashMap::from([(saved, 7)]), &HashSet::new(), &file, &Overlaps::Unattended)[0]
+    sift(&KEY, &HashMap::from([(saved, 7)]), &HashSet::new(), &file, &Overlaps::Unattended)[0]
 }
 
 #[test]
@@ -113,23 +128,13 @@ mod open_bugs {
         assert_ne!(standing(misread, right, Overlaps::Ask), Standing::Rival(7), "the misreading stays");
     }
 
-    fn assert_is_noticed(corrected: &Trip) {
-        let (saved, corrected) = (tagged("Z", 0, Origin::Columns), tag_of(corrected, Origin::Columns));
-        assert_ne!(standing(saved, corrected, Overlaps::Ask), Standing::New, "it counts twice");
-    }
-
-    /// N7. A program may as well have written two equal trips.
-    #[test]
-    #[should_panic(expected = "it counts twice")]
-    fn a_lone_trip_in_our_own_columns_whose_hour_is_corrected_is_asked_about() {
-        assert_is_noticed(&Trip { started_at: "2024-03-01T18:30:00Z".parse().unwrap(), ..trip("Z", 0) });
-    }
-
     /// U4. A driver may work for two apps at once.
     #[test]
     #[should_panic(expected = "it counts twice")]
     fn a_lone_trip_whose_app_and_pay_are_corrected_in_its_file_is_asked_about() {
-        assert_is_noticed(&Trip { platform: "uber".into(), base_pay_cents: 700, ..trip("Z", 0) });
+        let corrected = Trip { platform: "uber".into(), base_pay_cents: 700, ..trip("Z", 0) };
+        let (saved, corrected) = (tagged("Z", 0, Origin::Columns), tag_of(&corrected, Origin::Columns));
+        assert_ne!(standing(saved, corrected, Overlaps::Ask), Standing::New, "it counts twice");
     }
 
     /// FL27.
