@@ -56,8 +56,10 @@ export function files(stage: Stage) {
     await page.getByRole("checkbox", { name: "2014-06-15 09:10" }).check();
     await inspect(page, "phone-overlaps");
     await press(page, "Go on, and save the ticked trips");
+    await page.getByRole("checkbox", { name: "it would keep 10 min" }).check();
+    await press(page, "Go on, and count that time once");
     await see(page, "1 trip saved");
-    await hasSaved(2, 60, 22);
+    await hasSaved(2, 40, 22);
   });
 
   it("can keep a second order that began in the same minute, though it looks just like the first", async () => {
@@ -70,6 +72,7 @@ export function files(stage: Stage) {
     await press(page, "Some of these are other trips");
     await page.getByRole("checkbox", { name: "2018-06-15 09:00" }).check();
     await press(page, "Go on, and save the ticked trips");
+    await press(page, "Go on, with their whole lengths");
     await see(page, /^1 trip saved$/);
     assert.equal(await page.getByText("left out").count(), 0);
     await hasSaved(3, 80, 23);
