@@ -142,6 +142,17 @@ impl Header {
         self.fields.stripes[numbers].iter().map(|stripe| stripe.hash).eq(bytes.chunks(STRIPE).map(hash_stripe))
     }
 
+    /// The sample hashes whose listings are read with one driver's, at no further cost.
+    pub fn drivers_beside(&self, driver: u64) -> RangeInclusive<u64> {
+        let Range { start, end } = self.extent(&(driver..=driver)).stripes;
+        let first_of = |stripe: usize| self.fields.stripes.get(stripe).map(|it| it.first_driver);
+        if start == end {
+            return driver..=driver;
+        }
+        let first = first_of(start).filter(|_| start > 0).map_or(0, |hash| hash.saturating_add(1));
+        first.min(driver)..=first_of(end).map_or(u64::MAX, |hash| hash.saturating_sub(1)).max(driver)
+    }
+
     /// The fewest stripes that are sure to have all the listings of a range of sample hashes.
     pub(crate) fn extent(&self, drivers: &RangeInclusive<u64>) -> Extent {
         let stripes = &self.fields.stripes;

@@ -1,13 +1,15 @@
 //! Reading one driver's uploads from a partition's objects, for a device that lacks them.
 //!
-//! That takes a stripe of each object. So drivers take turns, an object at a time, and together have a tenth of the link.
+//! That takes a stripe of each object that has any. So drivers take turns, an object at a time, and together have a tenth of the link.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::RangeInclusive;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use ledgerline_archive::directory::Located;
 use ledgerline_archive::{Name, STRIPE, sample_hash};
-use ledgerline_client::lock;
+use ledgerline_client::{blocking, lock};
 use ledgerline_committee::{Class, PublicKey, Signature};
 use ledgerline_ledger::archive::Tagged;
 use ledgerline_ledger::{Ranges, Statement};
@@ -22,9 +24,8 @@ const WHILE: Duration = Duration::from_secs(3);
 const BYTES: usize = 256 << 10;
 const PATIENCE: Duration = Duration::from_secs(12);
 const GOOD_FOR_MS: u64 = 3_600_000;
-/// All of so short an object costs as much as one driver's part, so its tags are kept for the next driver, up to so many bytes in all.
-const SHORT: usize = 2;
-const KEPT_BYTES: usize = 8 << 20;
+/// A stripe has other drivers' tags too, which are kept for them, up to so many bytes in all.
+const KEPT_BYTES: usize = 16 << 20;
 
 #[derive(Default)]
 pub(crate) struct Recalls {
@@ -32,22 +33,31 @@ pub(crate) struct Recalls {
     kept: Mutex<Kept>,
 }
 
+/// Where a range of sample hashes begins in an object.
+type Start = (Name, u64);
+
 #[derive(Default)]
 struct Kept {
-    objects: BTreeMap<Name, Arc<[Tagged]>>,
+    /// The last hash of each range, and its uploads.
+    ranges: BTreeMap<Start, (u64, Arc<[Tagged]>)>,
     /// With their bytes, the oldest first.
-    order: VecDeque<(Name, usize)>,
+    order: VecDeque<(Start, usize)>,
     bytes: usize,
 }
 
 impl Kept {
-    fn add(&mut self, name: Name, uploads: Arc<[Tagged]>) {
-        let bytes = uploads.iter().map(|it| size_of::<Tagged>() + it.tags.len()).sum();
-        self.objects.insert(name, uploads);
-        self.order.push_back((name, bytes));
+    fn get(&self, name: Name, hash: u64) -> Option<Arc<[Tagged]>> {
+        let (_, (last, uploads)) = self.ranges.range((name, 0)..=(name, hash)).next_back()?;
+        (hash <= *last).then(|| uploads.clone())
+    }
+
+    fn add(&mut self, name: Name, hashes: RangeInclusive<u64>, uploads: Arc<[Tagged]>) {
+        let bytes = size_of::<Tagged>() + uploads.iter().map(|it| size_of::<Tagged>() + it.tags.len()).sum::<usize>();
+        self.ranges.insert((name, *hashes.start()), (*hashes.end(), uploads));
+        self.order.push_back(((name, *hashes.start()), bytes));
         self.bytes += bytes;
-        while let Some((name, bytes)) = self.order.pop_front_if(|_| self.bytes > KEPT_BYTES) {
-            self.objects.remove(&name);
+        while let Some((start, bytes)) = self.order.pop_front_if(|_| self.bytes > KEPT_BYTES) {
+            self.ranges.remove(&start);
             self.bytes -= bytes;
         }
     }
@@ -61,15 +71,19 @@ impl Fragments {
         signed.verify(self.node.network()).ok()?;
         let partition = current.state.partition_of(&driver).ok()?;
         let (table, seat) = (partition.archive().table()?, self.seating.get(partition.id).await?);
-        (seat.account(table, &driver).await?.next_sequence > 0).then_some(())?;
+        let (account, own) = (seat.account(table, &driver).await?, table.clone());
+        let first = account.first?;
+        let located = blocking(move || seat.locate(&own, &driver)).await.unwrap_or_else(|_| Located::anywhere());
 
         let objects = self.catalogues.of(self.node.follower(), partition, table).await?;
         let (after, mut bytes) = (signed.statement.after, 0);
         let mut found =
             Recollection { call: (signed.statement, driver), through: after, batches: 0, uploads: Vec::new() };
-        for object in objects.iter() {
+        for (place, object) in objects.iter().enumerate() {
             let is_given_up = Ranges::from(object.scope.batches.clone()).without(&partition.lost).is_empty();
-            let read = match is_given_up || *object.positions.end() <= after {
+            let is_early = *object.positions.end() <= after || *object.positions.end() < first;
+            let has_all = found.uploads.last().is_some_and(|it| it.upload.sequence + 1 >= account.next_sequence);
+            let read = match is_given_up || is_early || has_all || !located.may_be_in(place) {
                 true => Some(Arc::default()),
                 false => timeout_at(began + PATIENCE, self.uploads_in(object.name, driver)).await.ok().flatten(),
             };
@@ -83,13 +97,15 @@ impl Fragments {
                 break;
             }
         }
+        tracing::info!(after = after.0, through = found.through.0, took = ?began.elapsed(), "answered a recall from the archive");
         Some((self.node.keys().signing.sign(&found.digest(self.node.network())), found))
     }
 
     /// An object's uploads of a driver, and perhaps of others.
     async fn uploads_in(&self, name: Name, driver: PublicKey) -> Option<Arc<[Tagged]>> {
         let Recalls { drivers, kept } = &self.recalls;
-        let known = || lock(kept).objects.get(&name).cloned();
+        let hash = sample_hash(&driver);
+        let known = || lock(kept).get(name, hash);
         if let uploads @ Some(_) = known() {
             return uploads;
         }
@@ -98,16 +114,14 @@ impl Fragments {
             return uploads;
         }
         let archive = self.node.archive(Class::Repair);
-        let (header, hash) = (archive.header(&name).await.ok()?, sample_hash(&driver));
-        let is_short = header.stripes() <= SHORT;
-        let listings = archive.read(&header, if is_short { 0..=u64::MAX } else { hash..=hash }).await.ok()?;
+        let header = archive.header(&name).await.ok()?;
+        let hashes = header.drivers_beside(hash);
+        let listings = archive.read(&header, hashes.clone()).await.ok()?;
         let uploads: Arc<[Tagged]> = listings.iter().map(|listing| listing.tagged()).collect();
         let tags: usize = uploads.iter().map(|it| it.tags.len()).sum();
         // Ciphertext is twice as long as its tags.
         drivers.charge_outsiders(STRIPE.max(3 * tags), self.node.follower().rate());
-        if is_short {
-            lock(kept).add(name, uploads.clone());
-        }
+        lock(kept).add(name, hashes, uploads.clone());
         Some(uploads)
     }
 }

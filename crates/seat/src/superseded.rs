@@ -21,6 +21,9 @@ use crate::{blocking, lock};
 
 const RETRY: Backoff = Backoff::from_millis(1000, 60_000);
 
+/// The first objects of a later table, and how many of its objects are [unindexed](Directory::with_unindexed).
+type Beginning = (Vec<Catalogued>, usize);
+
 impl Seat {
     /// Has an heir hold the table that retired batches stand on and the last that was confirmed, if it has a later one.
     pub(super) async fn supersede(self: Arc<Self>) {
@@ -44,10 +47,10 @@ impl Seat {
     async fn take_out(self: &Arc<Self>, table: &Table) -> Option<()> {
         let (seat, wanted) = (self.clone(), table.clone());
         let later = blocking(move || seat.later_than(&wanted)).await.ok()?;
-        let Some((_, catalogue)) = later.first() else { return Some(()) };
+        let Some((_, beginning)) = later.first() else { return Some(()) };
         let directory = match self.directory_bytes(table).await {
             Some(directory) => directory,
-            None => self.rebuild_directory(table, catalogue).await?,
+            None => self.rebuild_directory(table, beginning).await?,
         };
         let (seat, table) = (self.clone(), table.clone());
         blocking(move || later.iter().try_for_each(|it| seat.cut_down(it.0, &table, directory.clone()))).await.ok()
@@ -55,23 +58,23 @@ impl Seat {
 
     /// The sharings on this disk of tables whose catalogues begin with this one's, unless that has been done. Each comes with that
     /// beginning. This blocks.
-    fn later_than(&self, table: &Table) -> Result<Vec<(BatchId, Vec<Catalogued>)>, Error> {
+    fn later_than(&self, table: &Table) -> Result<Vec<(BatchId, Beginning)>, Error> {
         let all = Derived { kind: Kind::Table, index: u32::MAX }.number();
         let (done, mut found) = (self.all_sharings(&Ranges::from_iter([table.number()]))?, Vec::new());
         for held in self.store.batches(table.number() + 1..all)? {
             let bytes = self.store.snapshot(&[held.id])?.metadata(0)?;
-            let mut catalogue = Directory::catalogue_in(&bytes).unwrap_or_default();
+            let (mut catalogue, unindexed) = Directory::catalogue_in(&bytes).unwrap_or_default();
             catalogue.truncate(table.directory.catalogue.count() as usize);
             if table.directory.has_catalogue(&catalogue) && !done.contains(&earlier(held.id, table)) {
-                found.push((held.id, catalogue));
+                found.push((held.id, (catalogue, unindexed)));
             }
         }
         Ok(found)
     }
 
     /// Reads every object of a table.
-    async fn rebuild_directory(&self, table: &Table, catalogue: &[Catalogued]) -> Option<Bytes> {
-        let mut directory = Directory::default();
+    async fn rebuild_directory(&self, table: &Table, (catalogue, unindexed): &Beginning) -> Option<Bytes> {
+        let mut directory = Directory::with_unindexed(*unindexed);
         for object in catalogue {
             let archive = self.node.archive(Class::Rescue);
             let listings = archive.read(&archive.header(&object.name).await.ok()?, 0..=u64::MAX).await.ok()?;

@@ -239,3 +239,24 @@ fn a_node_can_spawn_a_repair() {
     is_send(archive(&owners, &slots).census(&[]));
     assert_eq!(block_on(archive(&owners, &slots).repair(&repair)), Err(ReadError::TooFew { found: 0 }));
 }
+
+#[test]
+fn the_drivers_beside_one_take_no_more_bytes_to_read_and_a_few_such_reads_serve_all() {
+    let listings = listings((0..900).map(|at| if at % 300 == 7 { 3000 } else { 4 + at % 20 }));
+    let (object, slots) = (object(&listings), dealt(&roster(5, 3), 1));
+    let (header, owners) = (object.header(), stored(&object, &slots));
+    let read = |drivers: RangeInclusive<u64>| {
+        let before = owners.network().bytes;
+        assert_eq!(block_on(archive(&owners, &slots).read(header, drivers.clone())), Ok(expected(&listings, &drivers)));
+        owners.network().bytes - before
+    };
+    let mut ranges = Vec::<RangeInclusive<u64>>::new();
+    for hash in listings.iter().map(|it| sample_hash(&it.upload.driver)) {
+        if !ranges.iter().any(|range| range.contains(&hash)) {
+            let beside = header.drivers_beside(hash);
+            assert!(beside.contains(&hash) && read(beside.clone()) < read(hash..=hash) + STRIPE / 2);
+            ranges.push(beside);
+        }
+    }
+    assert!(header.stripes() > 4 && ranges.len() <= 2 * header.stripes(), "{} reads", ranges.len());
+}

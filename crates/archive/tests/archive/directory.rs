@@ -115,6 +115,51 @@ fn neither_another_page_nor_another_directorys_can_deny_an_account() {
     assert!(Directory::decode(&root, &older.encode().1).is_none());
 }
 
+/// Driver d is in every d-th object. The first few were made under rules 4.
+fn scattered(unindexed: usize, objects: usize) -> Directory {
+    let (mut directory, template) = (Directory::with_unindexed(unindexed), listings([2]).remove(0));
+    for object in 0..objects {
+        let listing = |driver| {
+            let upload = Upload { driver: key("driver", driver), ..template.upload.clone() };
+            Listing { upload, batch: object as u64, ..template.clone() }
+        };
+        let listings = Vec::from_iter((1..40).filter(|driver| (object + 1) % driver == 0).map(listing));
+        directory.add(catalogued(object as u64..object as u64 + 1), &listings).unwrap();
+    }
+    directory
+}
+
+#[test]
+fn a_directory_says_just_which_objects_have_a_driver_but_for_those_of_rules_4() {
+    for unindexed in [0, 11] {
+        let directory = scattered(unindexed, 40);
+        let (root, bytes) = directory.encode();
+        let index = DirectoryIndex::decode(&root, &bytes[..DirectoryIndex::len(&root)]).unwrap();
+        for number in 1..50 {
+            let driver = key("driver", number);
+            let (page, annex) = (index.place(index.page_of(&driver)), index.annex_place(index.page_of(&driver)));
+            let located = index.locate(&driver, &bytes[page], &bytes[annex.unwrap()]).unwrap();
+            let may_have = |object: usize| object < unindexed || (number < 40 && (object + 1).is_multiple_of(number));
+            assert!((0..40).all(|object| located.may_be_in(object) == may_have(object)), "{number}");
+        }
+        assert_eq!(Directory::catalogue_in(&bytes), Some((directory.catalogue.clone(), unindexed)));
+        assert_eq!([0..1, 11..12].map(|it| directory.is_unindexed(&it)), [unindexed > 0, false]);
+        assert_eq!(Directory::decode(&root, &bytes), Some(directory));
+    }
+}
+
+/// A table that was keyed before the switch is named after it, and the log demands the same pages.
+#[test]
+fn a_directory_of_rules_4_is_written_back_as_it_was_and_goes_on_with_annexes() {
+    let (root, bytes) = scattered(11, 11).encode();
+    let index = DirectoryIndex::decode(&root, &bytes[..DirectoryIndex::len(&root)]).unwrap();
+    assert_eq!((root.pages.count(), index.annex_place(0)), (1, None));
+    let mut read = Directory::decode(&root, &bytes).unwrap();
+    assert_eq!((read.encode(), scattered(40, 11).encode().0), ((root.clone(), bytes), root));
+    read.add(catalogued(11..12), []).unwrap();
+    assert_eq!(Directory::catalogue_in(&read.encode().1).unwrap().1, 11);
+}
+
 #[test]
 fn no_damaged_directory_is_believed() {
     let (root, bytes) = directory(17).encode();

@@ -96,6 +96,22 @@ async fn so_is_one_that_follows_a_file_of_only_new_trips() {
     assert_eq!(network.totals()[0][0], 25);
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn so_is_one_that_comes_once_the_withdrawals_notice_has_been_retired() {
+    let (network, secret) = (crate::bereft::network(), Seed::fresh());
+    let trips = Vec::from_iter(network.synthesize(25, 9).into_iter().map(|row| row.1));
+    send(&network, &secret, &trips[..20]).await;
+    let (client, courier, mut driver) = device(&network, &secret).await;
+    let mut withdrawal = pin!(maybe_done(courier.withdraw(&mut driver)));
+    until_its_upload(&client, withdrawal.as_mut()).await;
+    tokio::task::block_in_place(|| crate::bereft::retire_two(&network));
+    let others = network.totals()[0][0].as_u64().unwrap() - 20;
+
+    assert_eq!(send(&network, &secret, &trips).await, 25, "it has left out trips that are being withdrawn");
+    assert!(go_on(withdrawal.as_mut()).await.unwrap().had_any);
+    assert_eq!(network.totals()[0][0], others + 25);
+}
+
 /// Drivers' withdrawals are held once the log has them. Each sends a corrected file, and then comes an upheaval.
 async fn corrected_files_outlast(network: Cooperative, drivers: u64, upheaval: fn(&Cooperative)) {
     let trips = Vec::from_iter(network.synthesize(8, 1).into_iter().map(|row| row.1));

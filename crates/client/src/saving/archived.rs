@@ -15,7 +15,6 @@ use ledgerline_ledger::archive::{Account, Proof, Table, Tagged};
 use ledgerline_ledger::{Partition, PartitionId, Position, Signed};
 use ledgerline_messages::directory::{DirectoryPart, FetchDirectory};
 use ledgerline_messages::saving::{Recall, RecallArchived, Recalling, TAG_BYTES};
-use ledgerline_sharing::Digest;
 use tokio::time::{sleep, timeout};
 
 use super::chain::{Checkpoint, Known};
@@ -26,6 +25,9 @@ use super::{Courier, Driver};
 const ANSWERING: Duration = Duration::from_secs(20);
 /// How long it may take for each object, at first. That is twice what it needs, and doubles each time that no member succeeds.
 const AN_OBJECT: Duration = Duration::from_millis(600);
+
+/// So many of one device's drivers recall at once. More would only wait at the members, until their answers came too late.
+pub(super) const RECALLS_AT_ONCE: usize = 16;
 
 type Pick = fn(&Partition) -> Option<&Table>;
 
@@ -44,10 +46,35 @@ struct Sought {
     has_gaps: bool,
 }
 
-/// All that one member has found after a checkpoint, and the running hash that it gives.
-struct Found {
+/// What has been found after a checkpoint. Nothing bears it out before it is whole.
+///
+/// The driver keeps it, so that a recall goes on from there whatever member is slow, and however often the committee is replaced.
+pub(super) struct Found {
+    from: Checkpoint,
+    /// The objects have been read up to this.
+    through: Position,
     uploads: Vec<Tagged>,
-    running_hash: Digest,
+    sum: Account,
+}
+
+impl Found {
+    fn nothing_after(from: Checkpoint, driver: &Driver) -> Self {
+        let known = driver.chain.uploads[..from.uploads as usize].iter().map(|upload| upload.position);
+        let sum = Account { next_sequence: from.uploads, running_hash: from.running_hash, ..Account::default() };
+        Self { from, through: known.max().unwrap_or_default(), uploads: Vec::new(), sum }
+    }
+
+    /// Takes in an answer's uploads, unless they cannot be the account's next.
+    fn add(&mut self, uploads: Vec<Tagged>, account: &Account) -> Option<()> {
+        for tagged in uploads.into_iter().filter(|it| it.upload.sequence < account.next_sequence) {
+            (tagged.upload.sequence >= self.sum.next_sequence).then_some(())?;
+            self.sum.add(&tagged);
+            let rows = Some(self.sum.rows).filter(|&rows| rows <= account.rows)?;
+            (tagged.tags.len() as u64 <= rows * TAG_BYTES as u64).then_some(())?;
+            self.uploads.push(tagged);
+        }
+        Some(())
+    }
 }
 
 impl Archived<'_> {
@@ -98,6 +125,7 @@ impl Archived<'_> {
     pub async fn recall(&self, driver: &mut Driver, first: u64) {
         let mut sending = Some(self.courier.depot.sending.clone());
         let mut witnesses = HashMap::<_, HashSet<_>>::new();
+        let _turn = self.courier.depot.recalls.acquire().await;
         for round in 0.. {
             let listed = self.account_in(Partition::standing_table, driver.pseudonym()).await;
             let Some((account, _, table)) = listed.filter(|it| it.0.next_sequence > driver.next_sequence()) else {
@@ -112,14 +140,12 @@ impl Archived<'_> {
             // The running hash changes if an object is made again. Only then, or after a gap, is a checkpoint of no use.
             let from = if round % 2 == 0 { driver.chain.checkpoint } else { Checkpoint::default() };
             for member in self.courier.depot.links.likeliest(self.committee) {
-                let Ok(Some(found)) = timeout(patience, self.recall_from(member, driver, from, &sought)).await else {
-                    continue;
-                };
-                let agreeing = witnesses.entry((sought.account.running_hash, found.running_hash)).or_default();
+                let Some(found) = self.recall_from(member, driver, (from, &sought), patience).await else { continue };
+                let agreeing = witnesses.entry((sought.account.running_hash, found.sum.running_hash)).or_default();
                 agreeing.insert(member);
                 let is_agreed = has_gaps && agreeing.len() > self.committee.t();
                 // Nothing but the running hash bears a checkpoint out.
-                if found.running_hash == sought.account.running_hash || (is_agreed && from.uploads == 0) {
+                if found.sum.running_hash == sought.account.running_hash || (is_agreed && from.uploads == 0) {
                     return self.learn(driver, from, found.uploads, &sought.account);
                 } else if is_agreed {
                     break;
@@ -130,49 +156,36 @@ impl Archived<'_> {
         }
     }
 
+    /// Has a member go on from where another has stopped. If that does not add up, either may have lied, so it then reads all itself.
     async fn recall_from(
         &self,
         member: PublicKey,
-        driver: &Driver,
-        from: Checkpoint,
-        sought: &Sought,
+        driver: &mut Driver,
+        (from, sought): (Checkpoint, &Sought),
+        patience: Duration,
     ) -> Option<Found> {
-        let known = &driver.chain.uploads[..from.uploads as usize];
-        let after = known.iter().map(|upload| upload.position).max().unwrap_or_default();
-        // Only uploads without trips can lie before the first key, and few drivers begin with one.
-        let keyed = sought.account.keys.first().map(|key| Position(key.positions.start().0.saturating_sub(1)));
-        if let Some(keyed) = keyed.filter(|&keyed| keyed > after) {
-            let found = self.read(member, driver, (from, keyed), sought).await?;
-            if sought.has_gaps || found.running_hash == sought.account.running_hash {
+        if !sought.has_gaps && driver.chain.found.as_ref().is_some_and(|it| it.from == from) {
+            let found = timeout(patience, self.read_on(member, driver, sought)).await.ok()??;
+            if found.sum.running_hash == sought.account.running_hash {
                 return Some(found);
             }
         }
-        self.read(member, driver, (from, after), sought).await
+        driver.chain.found = Some(Found::nothing_after(from, driver));
+        timeout(patience, self.read_on(member, driver, sought)).await.ok()?
     }
 
-    async fn read(
-        &self,
-        member: PublicKey,
-        driver: &Driver,
-        (from, mut after): (Checkpoint, Position),
-        Sought { account, end, .. }: &Sought,
-    ) -> Option<Found> {
-        let (client, mut uploads) = (&self.courier.client, Vec::new());
-        let mut sum = Account { next_sequence: from.uploads, running_hash: from.running_hash, ..Account::default() };
+    /// Adds to what the driver has found, and takes that away once the member has no more that fits.
+    async fn read_on(&self, member: PublicKey, driver: &mut Driver, sought: &Sought) -> Option<Found> {
+        let (client, Sought { account, end, .. }) = (&self.courier.client, sought);
         loop {
-            let recalling = Recalling { after, made_ms: client.replica().current().tip.moment.unix_ms() };
-            let call = RecallArchived(Signed::new(client.network(), &driver.key, recalling));
-            let (_, found) = self.courier.depot.links.call(member, call, ANSWERING).await??;
-            for tagged in found.uploads.into_iter().filter(|it| it.upload.sequence < account.next_sequence) {
-                (tagged.upload.sequence >= sum.next_sequence).then_some(())?;
-                sum.add(&tagged);
-                (sum.rows <= account.rows && tagged.tags.len() as u64 <= sum.rows * TAG_BYTES as u64).then_some(())?;
-                uploads.push(tagged);
+            let (found, made_ms) = (driver.chain.found.as_mut()?, client.replica().current().tip.moment.unix_ms());
+            let recalling = Signed::new(client.network(), &driver.key, Recalling { after: found.through, made_ms });
+            let (_, more) = self.courier.depot.links.call(member, RecallArchived(recalling), ANSWERING).await??;
+            let fits = found.add(more.uploads, account).is_some();
+            if !fits || found.sum.next_sequence >= account.next_sequence || more.batches >= *end {
+                return driver.chain.found.take();
             }
-            if sum.next_sequence >= account.next_sequence || found.batches >= *end {
-                return Some(Found { uploads, running_hash: sum.running_hash });
-            }
-            after = Some(found.through).filter(|&through| through > after)?;
+            found.through = Some(more.through).filter(|&through| through > found.through)?;
         }
     }
 

@@ -9,6 +9,8 @@ use ledgerline_ledger::{Era, Position};
 use ledgerline_messages::saving::Filing;
 use ledgerline_sharing::Digest;
 
+use super::archived::Found;
+
 /// One upload.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(super) struct Known {
@@ -56,6 +58,9 @@ pub(super) struct Chain {
     /// By sequence number.
     pub uploads: Vec<Known>,
     pub checkpoint: Checkpoint,
+    /// A recall from the archive that has not ended.
+    #[borsh(skip)]
+    pub found: Option<Found>,
 }
 
 impl Chain {

@@ -11,6 +11,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout, timeout_at};
 
+use super::archived::RECALLS_AT_ONCE;
 use super::draft::Draft;
 use super::links::Links;
 use super::receipts::{Receipts, Slot, Taken};
@@ -37,6 +38,8 @@ pub(super) struct Depot {
     pub receipts: Arc<Receipts>,
     /// Each delivery holds a clone while it sends its upload for the first time.
     pub sending: Arc<()>,
+    /// Held by each recall from the archive.
+    pub recalls: Semaphore,
     cores: Semaphore,
     parcel_bytes: Arc<Semaphore>,
 }
@@ -44,7 +47,8 @@ pub(super) struct Depot {
 impl Depot {
     pub fn new(links: Links, receipts: Arc<Receipts>) -> Self {
         let cores = Semaphore::new(std::thread::available_parallelism().map_or(1, usize::from));
-        Self { links, receipts, sending: Arc::default(), cores, parcel_bytes: Arc::new(Semaphore::new(PARCEL_BYTES)) }
+        let (recalls, parcel_bytes) = (Semaphore::new(RECALLS_AT_ONCE), Arc::new(Semaphore::new(PARCEL_BYTES)));
+        Self { links, receipts, sending: Arc::default(), recalls, cores, parcel_bytes }
     }
 }
 

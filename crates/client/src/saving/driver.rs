@@ -72,7 +72,7 @@ impl Driver {
 
     /// Goes on from there, and so recalls only the uploads that have been saved since.
     pub fn resume(&mut self, network: &Network, remembered: &[u8]) {
-        let Some(Chain { footing, uploads, checkpoint }) = Chain::decode(&self.owner(network), remembered) else {
+        let Some(Chain { footing, uploads, checkpoint, .. }) = Chain::decode(&self.owner(network), remembered) else {
             return;
         };
         self.keep_first(0);

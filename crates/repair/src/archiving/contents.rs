@@ -31,6 +31,7 @@ impl Item {
 /// The seat's uploads in an object's batches, in the order of the log. Those that are lost still count their sequence numbers.
 ///
 /// One that has been erased since a directory gave it a key keeps its tags, which its driver's running hash covers. It has zeros for ciphertext.
+/// One without trips keeps its nonce, which dates a withdrawal.
 pub(super) async fn list(seat: &Arc<Seat>, due: &TableDue, directory: &Directory) -> Option<Vec<Item>> {
     let (mut tags, mut places) = (HashMap::new(), HashMap::new());
     for pack in due.packs.iter() {
@@ -44,6 +45,7 @@ pub(super) async fn list(seat: &Arc<Seat>, due: &TableDue, directory: &Directory
     }
     let (records, current) = (records(seat, due).await, seat.node.replica().current());
     let (partition, mut items) = (custody_of(seat, &current)?.0, Vec::new());
+    let keeps_dates = !directory.is_unindexed(&due.batches);
     for Record { position, event, .. } in records {
         let Event::Saved { batch, .. } = event else { continue };
         for upload in batch.uploads.into_iter().filter(|upload| seat.range.covers(&upload.driver)) {
@@ -52,7 +54,13 @@ pub(super) async fn list(seat: &Arc<Seat>, due: &TableDue, directory: &Directory
             let erased_key = key_of(directory, &upload.driver, position).filter(|_| had_trips && is_erased);
             let has_trips = had_trips && !is_erased;
             let has_tags = has_trips || erased_key.is_some();
-            let (tags_nonce, tags) = if has_tags { tags.remove(&upload.digest)? } else { Default::default() };
+            let (tags_nonce, tags) = match tags.remove(&upload.digest) {
+                found if has_tags => found?,
+                Some(notice) if keeps_dates && upload.runs.is_empty() && !partition.lost.contains(batch.number) => {
+                    notice
+                }
+                _ => Default::default(),
+            };
             let (batch, record, packed) = (batch.number, batch.number, has_trips.then(|| places[&upload.digest]));
             let listing = Listing { upload, batch, record, position, tags_nonce, tags, rows: None };
             let mut item = Item { listing, packed };

@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use ledgerline_archive::directory::{Directory, DirectoryIndex};
+use ledgerline_archive::directory::{Directory, DirectoryIndex, Located};
 use ledgerline_committee::PublicKey;
 use ledgerline_ledger::Ranges;
 use ledgerline_ledger::archive::{Account, Catalogued, Name, Proof, Table};
@@ -75,6 +75,15 @@ impl Seat {
         let (id, snapshot, index) = self.open_directory(table)?;
         let page = index.page_of(driver);
         index.proof(page, snapshot.some_metadata(0, index.place(page))?).ok_or(Error::Damaged(id))
+    }
+
+    /// Reads which of a table's objects may have a driver's uploads.
+    pub fn locate(&self, table: &Table, driver: &PublicKey) -> Result<Located, Error> {
+        let (id, snapshot, index) = self.open_directory(table)?;
+        let page = index.page_of(driver);
+        let Some(annex) = index.annex_place(page) else { return Ok(Located::anywhere()) };
+        let (page, annex) = (snapshot.some_metadata(0, index.place(page))?, snapshot.some_metadata(0, annex)?);
+        index.locate(driver, &page, &annex).ok_or(Error::Damaged(id))
     }
 
     /// Reads a table's objects, the oldest first.
