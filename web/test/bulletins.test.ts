@@ -19,11 +19,18 @@ function bulletin(council: number, position: number, timeMs: number) {
   return join(head, sign(point, secret(council)).toBytes(), body);
 }
 
+const keyOf = (council: number) => hex(getPublicKey(secret(council)).toBytes());
+
 /** Returns what shows an open page a bulletin, and says which the page then goes by. It has the first council's key. */
-function openPage(context: TestContext) {
-  const council_key = hex(getPublicKey(secret(1)).toBytes());
-  const charter = { network: NETWORK, council_key, epoch_ms: 1e9, gateways: ["http://gateway.invalid"] } as Charter;
-  const pool = new Pool(charter, () => {});
+function openPage(context: TestContext, hosted = { council: 1 }, liars: string[] = []) {
+  const gateways = ["http://gateway.invalid"];
+  const load = (council: number) =>
+    ({ network: NETWORK, council_key: keyOf(council), epoch_ms: 1e9, gateways }) as Charter;
+  const pool = new Pool(
+    load(1),
+    (found) => liars.push(...found),
+    async () => load(hosted.council),
+  );
   return async (...shown: Parameters<typeof bulletin>) => {
     context.mock.method(globalThis, "fetch", async () => new Response(bulletin(...shown) as Uint8Array<ArrayBuffer>));
     const { position, timeMs } = await pool.bulletin(0);
@@ -44,4 +51,14 @@ test("an open page never weighs the bulletins of two decrees, since it has the k
   const [show, now] = [openPage(context), Date.now()];
   assert.deepEqual(await show(1, now * 1000 + 7, now), [now * 1000 + 7, now]);
   await assert.rejects(show(2, (now + 1) * 1000, now + 1), { kind: "forged" });
+});
+
+test("an open page follows a recovery once the charter beside it has, and blames no gateway for that", async (context) => {
+  const [hosted, liars, now] = [{ council: 1 }, [] as string[], Date.now()];
+  const show = openPage(context, hosted, liars);
+  await show(1, now * 1000 + 7, now);
+  hosted.council = 2;
+  assert.deepEqual([await show(2, now * 1000, now), liars], [[now * 1000, now], []]);
+  await assert.rejects(show(1, now * 1000 + 8, now), { kind: "forged" });
+  assert.equal(liars.length, 1);
 });

@@ -41,6 +41,8 @@ export function json<T extends object>(reply: Bytes): T {
   }
 }
 
+const isForgery = (error: unknown) => error instanceof Trouble && error.kind === "forged";
+
 /** One gateway at a time, from a list. */
 export class Gateways {
   /** Those that have sent a forgery. They are asked only if there is no other. */
@@ -55,6 +57,8 @@ export class Gateways {
   constructor(
     private readonly urls: string[],
     private readonly onLie: (liars: string[]) => void,
+    /** Looks for news that would clear a reply which seems forged. */
+    private readonly reconsider = async () => {},
   ) {}
 
   get current(): string {
@@ -116,7 +120,13 @@ export class Gateways {
     try {
       return check(reply);
     } catch (error) {
-      if (error instanceof Trouble && error.kind === "forged") this.onLie([...this.liars.add(url)]);
+      if (!isForgery(error)) throw error;
+    }
+    await this.reconsider();
+    try {
+      return check(reply);
+    } catch (error) {
+      if (isForgery(error)) this.onLie([...this.liars.add(url)]);
       throw error;
     }
   }

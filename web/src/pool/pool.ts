@@ -26,8 +26,18 @@ export class Pool {
   constructor(
     readonly charter: Charter,
     onLie: (liars: string[]) => void,
+    private readonly reload = async () => charter,
   ) {
-    this.gateways = new Gateways(charter.gateways, onLie);
+    this.gateways = new Gateways(charter.gateways, onLie, () => this.followRecovery());
+  }
+
+  /** After a recovery of the log, the charter beside the page has the new council's key. What the old one said is void. */
+  private async followRecovery() {
+    const { network, council_key } = await this.reload().catch(() => this.charter);
+    if (network !== this.charter.network || council_key === this.charter.council_key) return;
+    this.charter.council_key = council_key;
+    this.known = undefined;
+    this.markedAt = [-Infinity, -Infinity];
   }
 
   /** The latest bulletin that any gateway has shown. */
@@ -56,7 +66,8 @@ export class Pool {
     while (clocks().some((now, which) => now - this.markedAt[which] >= REUSE_MS)) {
       await (this.marking ??= this.mark().finally(() => (this.marking = undefined)));
     }
-    return this.known!.bulletin;
+    if (!this.known) throw new Trouble("stale");
+    return this.known.bulletin;
   }
 
   private async mark() {

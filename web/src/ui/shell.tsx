@@ -29,12 +29,9 @@ function Shell({ address, Page }: { address: Address; Page: Page }) {
     if (!isSecureContext) throw new Refusal(t("This page works only at an address that begins with https."));
     const missing = () =>
       Promise.reject(new Refusal(t("The cooperative's charter did not load. Reload the page to try again.")));
-    return new Pool(
-      await fetch("charter.json", { cache: "no-cache" })
-        .then((reply) => reply.json())
-        .catch(missing),
-      setLiars,
-    );
+    const load = (signal?: AbortSignal) =>
+      fetch("charter.json", { cache: "no-cache", signal }).then((reply) => reply.json());
+    return new Pool(await load().catch(missing), setLiars, () => load(AbortSignal.timeout(15_000)));
   });
   return (
     <>

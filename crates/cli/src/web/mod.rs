@@ -12,6 +12,7 @@ use anyhow::Context;
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use clap::{Args, Subcommand};
+use ledgerline_client::Client;
 use ledgerline_gateway::http;
 use ledgerline_query::Format;
 use ledgerline_trips::{Writer, synthesize};
@@ -92,7 +93,9 @@ impl Command {
                 output.say(format!("Serving {url} until Ctrl-C."));
                 match http::serve(listener, routes).await {}
             }
-            Self::Charter { desk, gateways } => crate::output::print(charter(&home, &desk, &gateways, options).await?),
+            Self::Charter { desk, gateways } => {
+                crate::output::print(charter(&home, &desk, &gateways, options).await?())
+            }
         }
         Ok(())
     }
@@ -149,16 +152,28 @@ async fn routes(home: &Home, pages: Option<&Path>, gateways: &Gateways, options:
     if !pages.join("index.html").exists() {
         return Err(Failure::BadInput(format!("{} has no index.html; run `make pages`", pages.display())).into());
     }
-    let charter = Json(charter(home, ".", gateways, options).await?);
+    let charter = charter(home, ".", gateways, options).await?;
+    let charter = move || std::future::ready(Json(charter()));
     Ok(routes.route("/charter.json", get(charter)).fallback_service(ServeDir::new(pages).precompressed_gzip()))
 }
 
-/// All that a page takes on trust. The council's key is the log's present one, which a decree may have changed.
-async fn charter(home: &Home, desk: &str, gateways: &Gateways, options: &Options) -> anyhow::Result<Value> {
-    let (gateways, current) = (gateways.of(home)?, status::look(options, home, &home.client(&anonymous())).await?);
-    let (network, parameters) = (home.network(), home.network().parameters());
+/// What gives all that a page takes on trust. The council's key is the log's at each call, since a decree may change it.
+async fn charter(
+    home: &Home,
+    desk: &str,
+    gateways: &Gateways,
+    options: &Options,
+) -> anyhow::Result<impl Fn() -> Value + Clone + use<>> {
+    let (gateways, client, desk) = (gateways.of(home)?, home.client(&anonymous()), desk.to_owned());
+    status::look(options, home, &client).await?;
+    Ok(move || describe(&client, &desk, &gateways))
+}
+
+fn describe(client: &Client, desk: &str, gateways: &[String]) -> Value {
+    let (network, current) = (client.network(), client.replica().current());
+    let parameters = network.parameters();
     let schema = &network.charter().schema;
-    Ok(json!({
+    json!({
         "network": network.id().to_string(),
         "council_key": hex::encode(current.state.council().key(network)),
         "enrolment_key": network.charter().enrolment.to_string(),
@@ -172,7 +187,7 @@ async fn charter(home: &Home, desk: &str, gateways: &Gateways, options: &Options
         "row": Format::new(schema).row(),
         "gateways": gateways,
         "desk": desk.trim_end_matches('/'),
-    }))
+    })
 }
 
 impl Gateways {

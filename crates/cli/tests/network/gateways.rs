@@ -1,7 +1,9 @@
 //! Strangers at a gateway.
 
 use std::cell::Cell;
+use std::io::{BufRead, BufReader, Write};
 use std::net::SocketAddr;
+use std::process::{Child, Stdio};
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -15,7 +17,7 @@ use serde_json::{Value, json};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
-use crate::harness::{Cooperative, DEADLINE, in_time};
+use crate::harness::{Cooperative, DEADLINE, eventually, in_time};
 
 /// A committee of four, of which the first two are gateways.
 struct Gateways {
@@ -127,4 +129,37 @@ async fn a_flood_at_one_gateway_keeps_no_other_gateway_waiting() {
 #[tokio::test(flavor = "multi_thread")]
 async fn one_callers_flood_keeps_no_other_caller_of_its_gateway_waiting() {
     overtake_a_flood(&Gateways::up(), 1, 0).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_pages_charter_has_the_new_key_after_a_recovery_though_its_server_has_run_throughout() {
+    let network = crate::decrees::apart();
+    std::fs::write(network.dir().join("index.html"), "").unwrap();
+    let words = ["web", "serve", "--listen", "127.0.0.1:0", "--gateway", "http://gateway.invalid", "--pages"];
+    let server = network.command().args(words).arg(network.dir()).stdout(Stdio::piped()).spawn().unwrap();
+    let (mut server, mut line) = (Server(server), String::new());
+    let mut said = BufReader::new(server.0.stdout.take().unwrap());
+    said.read_line(&mut line).unwrap();
+    let url = serde_json::from_str::<Value>(&line).unwrap()["url"].as_str().unwrap().to_owned();
+    let served = || {
+        let mut stream = std::net::TcpStream::connect(url.trim_start_matches("http://").trim_end_matches('/')).unwrap();
+        stream.write_all(b"GET /charter.json HTTP/1.0\r\n\r\n").unwrap();
+        let reply = std::io::read_to_string(stream).unwrap();
+        serde_json::from_str::<Value>(reply.split_once("\r\n\r\n").unwrap().1).unwrap()["council_key"].take()
+    };
+    let before = served();
+    crate::decrees::lose_council(&network);
+    crate::decrees::start(&network, &[0, 1, 2, 3, 4, 5, 6, 7]);
+    crate::decrees::recover(&network, "");
+    let written = network.run(&["web", "charter", "--desk", ".", "--gateway", "http://gateway.invalid"]).ok();
+    assert_ne!(written[0]["council_key"], before);
+    eventually("the server has the new key", || served() == written[0]["council_key"]);
+}
+
+struct Server(Child);
+
+impl Drop for Server {
+    fn drop(&mut self) {
+        _ = self.0.kill().and_then(|()| self.0.wait());
+    }
 }
