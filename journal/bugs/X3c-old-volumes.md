@@ -64,3 +64,18 @@ No fix was found. These were thought through, and none was built.
 | an old volume that is gone | Clients pass over it, and say so | A job's later records may be in it, so a list could show an answered job as waiting, and "no such job" would be a guess. It could serve `result` for a job whose answer is found in an older volume. That loses nothing and gives no wrong answer today, so it was left. |
 | | The groups give the volume up, as they do a batch | It is sound, but takes a new resolution and a command, and ends a wait only by destroying what may come back. |
 | public records that only damaged nodes had | Carry them in the state until a committee confirms them | An answer may be a megabyte, and no disk has the record by the time that it matters. |
+
+## Clients pass over a volume that is gone
+
+Of the two ideas for an old volume, the first was built. The objection was that a job's end may be in the volume. But the state says which jobs are open, so one that is not open and has no end is simply left out, and a blank stands for nobody's end once a volume is missed.
+
+A reader passes over an old volume after 15 s without a reply. `result` and `export` are done as soon as they have found both records. Otherwise the walk begins again with twice the patience, so "no such job" is never a guess,
+and a slow link gets there in the end. When its time is up, `jobs` prints all that it has read, names the volumes that it lacks, and exits with 4. A reviewer's brief still waits, since a precedent that is missing would change it.
+
+That makes the groups' resolution needless. It would only turn that exit code into 0, at the price of whatever a returning keeper still has.
+
+**Test.** `an_old_volume_of_which_nothing_is_left_hides_no_other`, which was the expected failure. That wanted exit code 0 of an incomplete list. It now wants 4, every listed job in its true state, and the oldest job's answer and exhibit.
+
+**Cost.** An old job takes 15 s more for each lost volume after it. A list that waits reads the history again at each doubling.
+
+The liars of "A committee that never had the record" are [UL2](UL2-strangers-blank-a-record.md). The other two cases of X3 stay as above.

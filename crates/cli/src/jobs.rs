@@ -78,10 +78,8 @@ impl List {
         if !is_secured {
             output.say("No committee has confirmed the log so far, so a decree could still undo the latest of this.");
         }
-        let current = walked.map_err(|failure| match listing.volume {
-            Some(volume) => {
-                anyhow::Error::from(failure).context(format!("the list stops at volume {volume} of the public history"))
-            }
+        let current = walked.map_err(|failure| match holes(&listing) {
+            Some(holes) => anyhow::Error::from(failure).context(holes),
             None => failure.into(),
         })?;
         home.remember(&client);
@@ -94,6 +92,13 @@ impl List {
         }
         Ok(())
     }
+}
+
+/// What a list that ran out of time is without.
+fn holes(listing: &Listing) -> Option<String> {
+    let missed = listing.missed.iter().map(|volume| format!("lacks the jobs that began or ended in volume {volume}"));
+    let holes = Vec::from_iter(missed.chain(listing.volume.map(|volume| format!("stops at volume {volume}"))));
+    (!holes.is_empty()).then(|| format!("the list {} of the public history", holes.join(", and ")))
 }
 
 impl Cancel {

@@ -14,7 +14,7 @@ use ledgerline_ledger::{
 use ledgerline_messages::wire::{self, Follow, Update};
 use ledgerline_query::{Answer, Fit, Plan, Question};
 
-use super::backwards::Backwards;
+use super::backwards::{self, Backwards};
 use super::{Caveats, check_whole, is_interim};
 use crate::follower::Turns;
 use crate::{BadUpdate, Client, Refused, Replica};
@@ -216,14 +216,24 @@ impl Client {
 
     /// Where the public history has a job's question and its outcome.
     async fn records_of(&self, job: JobId) -> Option<[u64; 2]> {
-        let (mut records, mut answered) = (Backwards::new(self.follower(), &self.replica().current().state), None);
+        let mut patience = backwards::PATIENCE;
         loop {
-            let (index, record) = records.next().await?;
-            match record.event {
-                Event::Answered(outcome) if outcome.job == job => answered = Some(index),
-                Event::Asked(request) if request.id(self.network()) == job => return Some([index, answered?]),
-                _ => {}
+            let mut records = Backwards::passing_over(self.follower(), &self.replica().current().state, patience);
+            let (mut asked, mut answered) = (None, None);
+            while asked.is_none()
+                && let Some((index, record)) = records.next().await
+            {
+                match record.event {
+                    Event::Answered(outcome) if outcome.job == job => answered = Some(index),
+                    Event::Asked(request) if request.id(self.network()) == job => asked = Some(index),
+                    _ => {}
+                }
             }
+            let found = asked.zip(answered).map(Into::into);
+            if found.is_some() || records.missed.is_empty() {
+                return found;
+            }
+            patience *= 2;
         }
     }
 

@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::time::Duration;
 
 use ledgerline_committee::PublicKey;
 use ledgerline_ledger::{
@@ -11,7 +12,7 @@ use ledgerline_ledger::{
 use ledgerline_query::budget::metered;
 use ledgerline_query::{Plan, Question, Refusal};
 
-use super::backwards::Backwards;
+use super::backwards::{Backwards, PATIENCE};
 use super::{check_whole, is_interim};
 use crate::{Client, Refused, blocking, lock};
 
@@ -74,8 +75,10 @@ impl Standing {
 pub struct Listing {
     /// The jobs so far.
     pub jobs: Vec<Listed>,
-    /// The volume that it is reading, once it has begun.
+    /// The volume that it is reading, from when it has begun until it has ended.
     pub volume: Option<u64>,
+    /// The old volumes that it has passed over. It lacks the jobs that were asked or ended in those.
+    pub missed: Vec<u64>,
     /// The position of the log at which they stood so.
     pub as_of: Position,
 }
@@ -90,19 +93,44 @@ impl Client {
 
     /// The same for a caller that may give up waiting for some volume, and wants what there is by then.
     pub async fn list(&self, limit: usize, wanted: impl Fn(&Listed) -> bool, listing: &mut Listing) {
+        self.walk_until(|it| it.missed.is_empty(), limit, wanted, listing).await;
+    }
+
+    /// Reads the history again and again, with ever more patience, until a walk has brought enough.
+    async fn walk_until(
+        &self,
+        is_enough: impl Fn(&Listing) -> bool,
+        limit: usize,
+        wanted: impl Fn(&Listed) -> bool,
+        listing: &mut Listing,
+    ) {
+        let mut patience = PATIENCE;
+        self.walk(limit, &wanted, patience, listing).await;
+        while !is_enough(listing) {
+            let mut again = Listing::default();
+            patience *= 2;
+            self.walk(limit, &wanted, patience, &mut again).await;
+            *listing = again;
+        }
+    }
+
+    async fn walk(&self, limit: usize, wanted: impl Fn(&Listed) -> bool, patience: Duration, listing: &mut Listing) {
         let current = self.replica().current();
         listing.as_of = current.state.position();
         let open = current.state.jobs().open().iter();
         let mut standings: HashMap<_, _> = open.map(|job| (job.id, Standing::Open(job.stage))).collect();
-        let mut records = Backwards::new(self.follower(), &current.state);
+        let mut records = Backwards::passing_over(self.follower(), &current.state, patience);
         while listing.jobs.len() < limit {
             listing.volume = Some(records.volume());
-            let Some((_, record)) = records.next().await else { break };
+            let next = records.next().await;
+            listing.missed.clone_from(&records.missed);
+            let Some((_, record)) = next else { break };
             match record.event {
                 Event::Asked(request) => {
                     let (id, analyst) = (request.id(self.network()), request.signer);
-                    // A blank ends no job by name, and so stands for the end of any that has none.
-                    let blank = standings.get(&JobId(Default::default())).cloned();
+                    // A blank ends no job by name, and so stands for the end of any that has none in all that follows.
+                    let blank =
+                        standings.get(&JobId(Default::default())).filter(|_| listing.missed.is_empty()).cloned();
                     let Some(standing) = standings.remove(&id).or(blank) else { continue };
                     let listed = Listed::new(id, analyst, request.statement, record.time_ms, standing);
                     listing.jobs.extend(Some(listed).filter(&wanted));
@@ -110,6 +138,7 @@ impl Client {
                 _ => standings.extend(end_in(record)),
             }
         }
+        listing.volume = None;
     }
 
     /// Why a job that its home has answered is refused, if it is. Outputs that were published may still make no answer,
@@ -213,7 +242,12 @@ impl Client {
         let era = self.replica().current().state.era();
         let known = lock(&self.old_job).clone().filter(|it| it.0 == era).map(|it| it.1);
         let known = known.filter(|it| it.id == job && !matches!(it.standing, Standing::Open(_)));
-        let found = if known.is_some() { known } else { self.jobs(1, |listed| listed.id == job).await.pop() };
+        let mut listing = Listing { jobs: Vec::from_iter(known), ..Listing::default() };
+        if listing.jobs.is_empty() {
+            let is_enough = |it: &Listing| !it.jobs.is_empty() || it.missed.is_empty();
+            self.walk_until(is_enough, 1, |listed| listed.id == job, &mut listing).await;
+        }
+        let found = listing.jobs.pop();
         *lock(&self.old_job) = found.clone().map(|listed| (era, listed));
         found
     }

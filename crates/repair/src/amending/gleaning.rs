@@ -3,14 +3,17 @@
 //! A member whose copy merely ends early cannot tell whether the rest is lost, or its keepers are away. So it asks every node. Those
 //! that have had the whole volume still have its leaves, by which any record can be checked. One is lost if nobody hands it over,
 //! and as many as a committee's quorum say that they have had it and lack it.
+//!
+//! A large roster has that many liars. So they must all be of one committee that keeps the volume, or else every node must have
+//! answered, and with them whoever still has the record.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 
 use futures::{StreamExt, stream};
-use ledgerline_committee::PublicKey;
-use ledgerline_ledger::{Accumulator, History, Ranges, Record, State, Tree};
+use ledgerline_committee::{Committee, PublicKey};
+use ledgerline_ledger::{Accumulator, History, Partition, Ranges, Record, State, Tree};
 use ledgerline_messages::amending::{Glean, Remains};
 use ledgerline_messages::wire::Unproved;
 use tokio::time::sleep;
@@ -57,13 +60,15 @@ impl Amending {
     async fn glean(&self, state: &State, volume: u64, gaps: &Ranges, quorum: usize) -> Option<Gleaned> {
         let history = History::Public(volume);
         let of = state.history(history).ok()?.clone();
-        let witnesses = self.witnesses(state, volume, &of).await;
-        let is_missed = |index| witnesses.iter().filter(|(_, remains)| remains.gaps.contains(index)).count() >= quorum;
+        let (witnesses, mut are_all_heard) = self.witnesses(state, volume, &of).await;
         let (mut found, mut lost) = (BTreeMap::new(), gaps.clone());
         for (witness, remains) in &witnesses {
             for index in Vec::from_iter(lost.without(&remains.gaps).iter()) {
                 let record = self.ask(*witness, Unproved { history, index }).await.flatten();
-                let Some(record) = record.filter(|it| it.leaf() == remains.leaves[index as usize]) else { break };
+                let Some(record) = record.filter(|it| it.leaf() == remains.leaves[index as usize]) else {
+                    are_all_heard = false;
+                    break;
+                };
                 found.insert(index, record);
                 lost.remove(index..index + 1);
             }
@@ -73,19 +78,27 @@ impl Amending {
             blocking(move || node.log.histories.fill(history, &found)).await;
             return None;
         }
-        let is_certain = lost.iter().all(is_missed);
+        let keepers = Vec::from_iter(state.keepers_of(volume).flat_map(Partition::custodies).map(|it| &it.committee));
+        let is_certain = lost.iter().all(|index| {
+            let lacking = Vec::from_iter(witnesses.iter().filter(|it| it.1.gaps.contains(index)).map(|it| it.0));
+            let is_borne_out = |it: &&Committee| lacking.iter().filter_map(|id| it.seat_of(id)).count() >= it.quorum();
+            (are_all_heard && lacking.len() >= quorum) || keepers.iter().any(is_borne_out)
+        });
         is_certain.then_some(Gleaned { of, found, lost })
     }
 
-    /// The nodes that show the leaves of a volume.
-    async fn witnesses(&self, state: &State, volume: u64, of: &Accumulator) -> Vec<(PublicKey, Remains)> {
-        let ask = async |node| {
-            let (remains, mut tree) = (self.ask(node, Glean(volume)).await??, Tree::default());
-            (remains.leaves.len() as u64 == of.count() && remains.gaps.is_tidy_below(of.count())).then_some(())?;
+    /// The nodes that show the leaves of a volume, and whether all the others have answered too.
+    async fn witnesses(&self, state: &State, volume: u64, of: &Accumulator) -> (Vec<(PublicKey, Remains)>, bool) {
+        let fits = |remains: &Remains| {
+            let mut tree = Tree::default();
             remains.leaves.iter().for_each(|&leaf| tree.push(leaf));
-            (tree.accumulator(of.count())? == *of).then_some((node, remains))
+            let is_tidy = remains.leaves.len() as u64 == of.count() && remains.gaps.is_tidy_below(of.count());
+            is_tidy && tree.accumulator(of.count()).as_ref() == Some(of)
         };
+        let ask = async |node| Some(self.ask(node, Glean(volume)).await?.filter(fits).map(|remains| (node, remains)));
         let calls = Vec::from_iter(state.roster().nodes().map(|node| ask(node.id)));
-        stream::iter(calls).buffer_unordered(CALLS).filter_map(std::future::ready).collect().await
+        let replies: Vec<_> = stream::iter(calls).buffer_unordered(CALLS).collect().await;
+        let are_all_heard = replies.iter().all(Option::is_some);
+        (replies.into_iter().flatten().flatten().collect(), are_all_heard)
     }
 }
