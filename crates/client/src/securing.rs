@@ -20,6 +20,10 @@ const STAGGER: Duration = Duration::from_secs(1);
 
 /// Asks each member until 2t+1 have said yes, which may be for ever.
 pub async fn await_quorum<F: Future<Output = bool>>(committee: &Committee, ask: impl Fn(PublicKey) -> F) {
+    await_members(committee, committee.quorum(), ask).await;
+}
+
+async fn await_members<F: Future<Output = bool>>(committee: &Committee, needed: usize, ask: impl Fn(PublicKey) -> F) {
     let await_one = async |member| {
         let mut pause = PAUSE;
         while !ask(member).await {
@@ -27,15 +31,26 @@ pub async fn await_quorum<F: Future<Output = bool>>(committee: &Committee, ask: 
         }
     };
     let answers = FuturesUnordered::from_iter(committee.members.iter().map(|member| await_one(member.id)));
-    answers.take(committee.quorum()).count().await;
+    answers.take(needed).count().await;
 }
 
 /// The same for any one of the sitting committees, since a decree asks them all. They are tried in turn, from some index on.
 pub async fn await_any_quorum<F: Future<Output = bool>>(state: &State, first: usize, ask: impl Fn(PublicKey) -> F) {
+    await_any(state, first, Committee::quorum, ask).await;
+}
+
+/// The same for some other number of its members.
+pub async fn await_any<F: Future<Output = bool>>(
+    state: &State,
+    first: usize,
+    needed: fn(&Committee) -> usize,
+    ask: impl Fn(PublicKey) -> F,
+) {
     let committees = Vec::from_iter(state.partitions().map(|partition| &partition.committee));
     let in_turn = async |turn: usize| {
         sleep(STAGGER * turn as u32).await;
-        await_quorum(committees[(first + turn) % committees.len()], &ask).await;
+        let committee = committees[(first + turn) % committees.len()];
+        await_members(committee, needed(committee), &ask).await;
     };
     FuturesUnordered::from_iter((0..committees.len()).map(in_turn)).next().await;
 }

@@ -626,6 +626,37 @@ async fn saving_goes_on_once_the_groups_have_given_up_the_trips_of_a_committee_t
 #[tokio::test(flavor = "multi_thread")]
 async fn a_committee_whose_draw_no_pledger_has_seen_gives_no_receipt_that_a_decree_drops() {
     let (network, early, members) = stranded().await;
+    drops_no_receipt(network, early, members);
+}
+
+/// The same, but half of it answers the registration first, and so counts as present.
+#[tokio::test(flavor = "multi_thread")]
+async fn nor_does_one_whose_predecessors_died_between_their_answers_and_the_draw() {
+    let network = Cooperative::up(&format!("{UNGUARDED} --committee 4 --nodes 4 --council 4 --grace 40s"));
+    network.local("add", "4 --no-council").ok();
+    network.local("leave", "0 1 2 3 --shares-only --timeout 180s").ok();
+    let early = network.synthesize(20, 1);
+    network.load(&early).ok();
+    network.local("add", "7 --no-council").ok();
+    await_no_handoff(&network);
+    let (client, members, all) = (connect(&network).await, network.members(0), folders(network.dir()).unwrap());
+    let idle = Vec::from_iter((4..all.len()).filter(|index| !members.contains(index)));
+    // With so many silent, the registration stays open for a grace period.
+    network.kill(&[&members[..2], &idle[..3]].concat());
+    let last_closed = |now: &Snapshot| ledgerline_ledger::Outage::in_state(&now.state, 0).registration;
+    let have_answered = |now: &Arc<Snapshot>| {
+        let answer = |&index: &usize| now.state.roster().node(&all[index].id().unwrap()).unwrap().contact.registration;
+        members[2..].iter().all(|it| answer(it) > last_closed(now)).then(|| now.state.registration())
+    };
+    let registration = in_time("the others answer", client.replica().until(have_answered)).await;
+    network.kill(&members[2..]);
+    let is_closed = |now: &Arc<Snapshot>| (last_closed(now) >= registration).then_some(());
+    in_time("others are drawn", client.replica().until(is_closed)).await;
+    drops_no_receipt(network, early, members);
+}
+
+/// Tries to save, and then has a decree that only the `members` of the first committee pledge themselves to.
+fn drops_no_receipt(network: Cooperative, early: Vec<Row>, members: Vec<usize>) {
     let late = network.synthesize(20, 2);
     let loaded = network.run(&["load", network.file(&late).to_str().unwrap(), "--timeout", "30s"]);
     let receipts = loaded.lines.iter().filter(|line| line["position"].is_u64());
@@ -887,18 +918,10 @@ async fn a_council_that_is_lost_while_its_clocks_are_ahead_can_be_replaced() {
     assert_eq!(network.totals(), totals(&rows));
 }
 
-mod open_bugs {
-    use super::*;
-
-    /// LG12.
-    #[tokio::test(flavor = "multi_thread")]
-    #[should_panic(expected = "the log has stopped")]
-    async fn the_log_of_a_stranded_network_outlives_a_restart_beside_a_dead_councillor() {
-        let (network, ..) = stranded().await;
-        network.kill(&FOUNDERS[..2]);
-        start(&network, &FOUNDERS[..1]);
-        let ran = crate::exclusions::exclude(&network, ["--lost=0", "--timeout=30s"]);
-        assert_ne!(ran.code, Some(4), "the log has stopped");
-        ran.ok();
-    }
+#[tokio::test(flavor = "multi_thread")]
+async fn the_log_of_a_stranded_network_outlives_a_restart_beside_a_dead_councillor() {
+    let (network, ..) = stranded().await;
+    network.kill(&FOUNDERS[..2]);
+    start(&network, &FOUNDERS[..1]);
+    crate::exclusions::exclude(&network, ["--lost=0", "--timeout=180s"]).ok();
 }

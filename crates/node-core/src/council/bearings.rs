@@ -87,16 +87,23 @@ fn has_run_throughout(node: &Node, current: &Snapshot) -> bool {
 /// 2t+1 of every committee do. So that one weak committee cannot stop the log that it needs for its repair, the whole council will
 /// do with t+1 of each: to miss a block then takes old disks at every honest member that had it, and faults in the committee too.
 /// At a switch, so will a quorum in which f+1 know that their disks are not old. One of those would have to lie.
+///
+/// A committee that is gone gives no receipts, and may keep its seat for as long as its trips are stranded. 2t+1 of its successor
+/// then stand in for it: to miss its return takes them all, and f+1 members who lie or have old disks.
 fn are_enough(network: &Network, state: &State, heard: impl Fn(&PublicKey) -> Option<Heard>) -> bool {
     let (council, is_heard) = (state.council(), |id: &PublicKey| heard(id).is_some());
     let members = Vec::from_iter(council.members(network).iter().filter_map(&heard));
     let sure = members.iter().filter(|it| it.has_bearings && is_switching(state)).count();
     let is_vouched_for = members.len() == network.council_size() || sure > network.council_faults();
-    let has_few = |it: &Committee| it.members.iter().filter(|member| is_heard(&member.id)).count() > it.t();
+    let heard_in = |it: &Committee| it.members.iter().filter(|member| is_heard(&member.id)).count();
+    let has_few = |it: &Committee| heard_in(it) > it.t();
+    let has_successor =
+        |it: &Partition| it.incoming().is_some_and(|it| heard_in(&it.committee) >= it.committee.quorum());
     let is_gone = |it: &Committee| state.roster().serving(it).count() <= it.t();
     let is_waived = |partition: &Partition| {
         council.decree().is_some_and(|it| it.term == council.term() && it.restart.unpledged.contains(&partition.id))
             || (is_vouched_for && (has_few(&partition.committee) || is_gone(&partition.committee)))
+            || (is_gone(&partition.committee) && has_successor(partition))
     };
     members.len() >= network.council_size() - network.council_faults()
         && state.short_of_quorum(is_heard).into_iter().all(|id| state.partition(id).is_ok_and(is_waived))

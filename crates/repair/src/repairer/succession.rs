@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_client::securing::await_any_quorum;
+use ledgerline_client::securing::{await_any, await_any_quorum};
 use ledgerline_committee::{Committee, PublicKey, Signature};
 use ledgerline_ledger::{
     Custody, Entry, Extent, Handover, History, Partition, Ranges, Seats, Signed, Snapshot, State, Statement, Stride,
@@ -68,13 +68,15 @@ fn is_of_use(partition: &Partition, current: &Snapshot) -> bool {
     demands.is_some_and(|(_, bulk)| !bulk.is_empty())
 }
 
-/// Whether every committee has enough members away to pledge themselves to a decree that knows nothing of these blocks, and some trips
-/// can be neither read nor rescued. That ends when members come back, or when the groups give those trips up.
-fn is_stranded(state: &State) -> bool {
-    let present =
-        |it: &Committee| Seats::from_iter((0..it.n()).filter(|&seat| !state.roster().is_absent(&it.members[seat].id)));
-    state.partitions().all(|it| present(&it.committee).count() <= it.committee.t())
-        && state.partitions().any(|it| !it.scarce(it.committee.t() + 1, present).is_empty())
+/// Whether some trips are with sitting committees alone. That ends when others have been sent them, or the groups give them up.
+fn rests_on_sitting(state: &State) -> bool {
+    state.partitions().any(|partition| {
+        let holders = |it: &Committee| match std::ptr::eq(it, &partition.committee) {
+            true => Seats::default(),
+            false => Seats::from_iter((0..it.n()).filter(|&seat| !state.roster().is_absent(&it.members[seat].id))),
+        };
+        !partition.scarce(partition.committee.t() + 1, holders).is_empty()
+    })
 }
 
 impl Repairer {
@@ -201,8 +203,8 @@ impl Repairer {
     }
 
     /// Waits until no decree can drop this committee's draw. One that did would not ask for its pledges, and so could drop its
-    /// receipts and its shares. If no committee in the network has a quorum to see to that, they must be replaced all the same,
-    /// unless the network [is stranded](is_stranded).
+    /// receipts and its shares. If no committee in the network has a quorum to see to that, they must be replaced all the same.
+    /// Then t+1 members of one will do, who leave too few to pledge unless they lie or lose their disks. A rescue takes as many.
     async fn await_lasting_draw(&self) {
         let (seat, node, current) = (&self.seat, &self.seat.node, self.seat.node.replica().current());
         let are_gone = |now: &Arc<Snapshot>| {
@@ -217,7 +219,17 @@ impl Repairer {
             () = sleep_until(self.since + patience) => {}
             () = await_any_quorum(&current.state, seat.tenure.partition.0 as usize, ask) => return,
         }
-        node.replica().until(|now| (!is_stranded(&now.state)).then_some(())).await;
+        // The committees that sit may change meanwhile.
+        let seated = |state: &State| Vec::from_iter(state.partitions().map(|it| it.tenure));
+        loop {
+            let current = node.replica().current();
+            tokio::select! {
+                biased;
+                () = node.replica().until(|now| (!rests_on_sitting(&now.state)).then_some(())) => return,
+                () = await_any(&current.state, seat.tenure.partition.0 as usize, |it| it.t() + 1, ask) => return,
+                () = node.replica().until(|now| (seated(&now.state) != seated(&current.state)).then_some(())) => {}
+            }
+        }
     }
 
     async fn try_stride(&self, stride: Stride) -> bool {
