@@ -12,3 +12,6 @@
   `--detach` still waits for admission, and so for review: programs read the version from its last line. Only a comment advised it for jobs under review, and no longer does.
 - **Test.** `network/rejoining.rs`, and the last of `python/tests/test_client.py`.
 - **Cost.** A request that timed out leaves a small file, until `result` finds its job.
+
+**The ordeal (FT3).** `ordeal-decrees` failed, since it took every such name to a reader's folder, and `result` there exits with 2. No product can pass that: the request is on no other machine.
+The checker now does as the message says, with the folder that asked, unless the job was seen held or admitted. Then it asks the reader too, and exit code 2 still fails the run at either.

@@ -267,6 +267,11 @@ class Run:
     def collect(self, job, folder=None, timeout=60):
         return self.client("result", folder or self.reader, "result", job, extra={"job": job}, timeout=timeout)
 
+    def take_up(self, job, analyst):
+        """Only the folder that asked can send a request again that the log may not have. After that any must know the job."""
+        if any(line["event"] in ("held", "admitted") for line in self.collect(job, analyst)["lines"]):
+            self.collect(job)
+
     def review(self, job, rng):
         """The first signature also shows, by the log's own order, that the job was then still held."""
         first, second = rng.sample(self.groups, 2)
@@ -301,7 +306,8 @@ class Run:
         if job and manner == "regret":
             self.cancel(job)
         if job and manner in ("detach", "die", "hasty"):
-            later(self.collect, job)
+            is_in_log = any(line["event"] in ("held", "admitted") for line in out["lines"])
+            later(self.collect, job) if is_in_log else later(self.take_up, job, analyst)
 
     def keep(self, name, pause, work, *args):
         def loop(rng=random.Random(f"{self.o.seed} {name}")):
