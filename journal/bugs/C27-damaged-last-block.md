@@ -1,6 +1,6 @@
 # C27. A damaged last block looks torn
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by.** Reading the log's files for [faults that strike every node](../log-files.md).
 
@@ -37,8 +37,12 @@ from rules 3 on, such a disk has a sound mark. So a node that has some log, no m
 | Doubt whenever the mark is lost | It would also cover a clean cut. But one slip that deletes `vouched*` everywhere would cost a decree all its pledges, though nothing was lost. |
 | A third copy of the mark, beside the keys | A third sync for each receipt. And members with old or empty disks would refuse to pledge for the sake of a block that nobody acknowledged, which a decree with t more silent cannot afford. |
 
-**What is left.** The mark is lost, and both files are cut exactly between two blocks, or are emptied before there is a snapshot. Or the files lose the block before the switch to rules 3. The disk then looks old or empty, and counts among the t.
+**Fifth fix.** That left a lost mark beside files that are cut exactly between two blocks, or emptied before there is a snapshot. The first option above was built after all, by deleting the test for damage: a node that has run, and has no mark, doubts.
+The objection weighed a loss that nobody is told of against a decree that must say `--unpledged`. And the second takes the slip at over t members *and* the loss of the council before one more block, since a new block ends the doubt.
 
-**Test.** `node/src/log/tests/starts.rs` has four harms to both files, with and without a vouch, and an expected failure for what is left. The earlier expected failure had empty blocks and no vouch. A decree may rightly drop those, so the blocks now have entries.
+A log that is deleted whole, or put back from a copy with its mark, is an empty or old disk, and counts among the t. So does one that lost a block before the switch to rules 3.
+
+**Test.** `node-core/src/log/tests/starts.rs` has four harms to both files, with and without a vouch. With the mark lost it has the clean cut too, which was the expected failure, and emptied files without a snapshot.
+The test of a mark that is made again now deletes `doubt` first, so that it still shows the mark alone.
 
 **Cost.** Blocks take twice the writes and the space until the next snapshot, which takes two more syncs. A receipt waits for one more sync, of 48 bytes in place, which all receipts of that block share. Neither was timed.

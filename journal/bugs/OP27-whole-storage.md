@@ -1,6 +1,6 @@
 # OP27. A node signed on what was left of `data`, and a late mount hid the trips
 
-**Status:** fixed, but for the moves that leave no trace (below) and [P50](P50-emptied-data.md)
+**Status:** fixed. The moves that leave no trace (below) were [mended later](OP27b-a-mount-over-signed-data.md)
 
 **Found by.** A test of operators' steps, on the fix of [OP26](OP26-only-folders-left.md).
 

@@ -15,7 +15,7 @@
 | The name inside a file | One bad sector would keep a sound node down. |
 | The name in the store's key | Old stores would need rewriting, and another's would be set aside and erased at Release, though its owner needs it. |
 
-**What is left.** Folders of earlier releases are marked at this release's first start. If they are swapped just then, nothing notices.
+**What is left.** Folders of earlier releases are marked at this release's first start. If they are swapped just then, [only a councillor notices](UL7-swapped-before-the-first-mark.md).
 
 **Test.** `network/identities.rs` swaps the folders, and then the seats alone. It passed 30 runs of 30.
 

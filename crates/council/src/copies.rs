@@ -3,7 +3,7 @@
 use ledgerline_disk::{Dir, Found, Result};
 use zeroize::Zeroizing;
 
-fn second(name: &str) -> String {
+pub fn second(name: &str) -> String {
     format!("{name}.copy")
 }
 

@@ -154,7 +154,7 @@ impl Council {
         self.closing.send_if_modified(|closing| !std::mem::replace(closing, true));
     }
 
-    /// Says that the node has the state at height `secured` on its disk, and has verified and applied a block. The member then lets go of
+    /// Says that the node has the state at height `secured` on its disk, and could come back to a block from that disk alone. The member then lets go of
     /// blocks that are [long past](Config::kept). If it is far behind that block itself, it skips to there, and so do its [`Blocks`].
     pub fn rest_on(&self, secured: u64, applied: Option<CertifiedBlock>) {
         self.footing.send_replace(Footing { secured, applied: applied.map(Arc::new) });

@@ -4,6 +4,7 @@
 //! it, so blocks are certified under a key that is made afresh for each *term*. For founders the two are the same.
 
 use std::io;
+use std::num::NonZeroU32;
 use std::path::Path;
 
 use commonware_codec::{Copying, Decode, Encode, EncodeFixed};
@@ -11,11 +12,12 @@ use commonware_cryptography::bls12381::dkg::feldman_desmedt::Output;
 use commonware_cryptography::bls12381::primitives::group::Share;
 use commonware_cryptography::bls12381::primitives::sharing::ModeVersion;
 use commonware_cryptography::bls12381::primitives::variant::MinSig;
+use ledgerline_committee::PublicKey;
 use ledgerline_disk::{Dir, Found};
 use ledgerline_sharing::Digest;
 use zeroize::Zeroizing;
 
-use crate::config::{Peer, Seats};
+use crate::config::{Peer, Seats, key_of};
 use crate::scheme::{Bare, Scheme};
 use crate::{Error, GroupKey, copies};
 
@@ -74,7 +76,6 @@ impl Keyring {
         if !folder.try_exists()? {
             return Ok(None);
         }
-        let is_sound = |file: &[u8]| file.split_first_chunk().is_some_and(|(sum, body)| *sum == checksum(body));
         let Found::Sound(file) = copies::read(&Dir::open(folder)?, FILE, is_sound)? else { return Ok(None) };
         let body = &file[size_of::<Digest>()..];
         let limits = ((seats.count(), ModeVersion::v0()), ());
@@ -103,10 +104,36 @@ impl Keyring {
     }
 }
 
+fn is_sound(file: &[u8]) -> bool {
+    file.split_first_chunk().is_some_and(|(sum, body)| *sum == checksum(body))
+}
+
+/// Whose share a term's folder has, if any. This changes nothing there.
+pub fn holder(term: &Dir) -> ledgerline_disk::Result<Option<PublicKey>> {
+    let decode = |file: &[u8]| {
+        let limits = ((NonZeroU32::MAX, ModeVersion::v0()), ());
+        let body = Copying(file.get(size_of::<Digest>()..).filter(|_| is_sound(file))?);
+        let ((outcome, share), _): ((Outcome, Share), (Outcome, Share)) =
+            Decode::decode_cfg(body, &(limits, limits)).ok()?;
+        Some(key_of(outcome.players().get(share.index.into())?))
+    };
+    for name in [FILE, &copies::second(FILE)] {
+        if let Some(holder) = term.read(name)?.map(Zeroizing::new).and_then(|file| decode(&file)) {
+            return Ok(Some(holder));
+        }
+    }
+    Ok(None)
+}
+
+/// Whether a file in a term's folder may have a share.
+pub fn is_share(file: &str) -> bool {
+    file.starts_with(FILE)
+}
+
 /// Erases what a member kept of a term that is over, its share first. The member must have stopped.
 pub fn erase(terms: &Dir, term: &str) -> io::Result<()> {
     if let Some(folder) = terms.folder(term)? {
-        let mut shares = folder.list()?.into_iter().filter(|entry| entry.name.starts_with(FILE));
+        let mut shares = folder.list()?.into_iter().filter(|entry| is_share(&entry.name));
         shares.try_for_each(|entry| folder.shred(entry.name))?;
     }
     Ok(terms.remove_folder(term)?)

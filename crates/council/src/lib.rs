@@ -71,7 +71,7 @@ pub use config::{Config, Error, Member, Outside};
 pub use council::{Blocks, Convened, Council};
 pub use endorse::Endorsement;
 pub use founding::{found, founded};
-pub use keys::erase;
+pub use keys::{erase, holder, is_share};
 pub use notary::Notary;
 pub use pool::Rejected;
 pub use referee::{Referee, Work};

@@ -16,7 +16,7 @@ use crate::chain::Marshal;
 pub struct Footing {
     /// The height of the state on its disk.
     pub secured: u64,
-    /// A block that it has verified and applied.
+    /// A block that it has verified and applied, and that is on its disk too. Earlier ones may be deleted here.
     pub applied: Option<Arc<CertifiedBlock>>,
 }
 

@@ -2,6 +2,7 @@
 
 use std::fs::{self, DirBuilder, OpenOptions, TryLockError};
 use std::io;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -77,6 +78,23 @@ impl Dir {
             }
         }
         Ok(made)
+    }
+
+    /// Opens the folder that one of this process's descriptors is of, [by a handle](Self::by_handle) of its own.
+    pub fn of_descriptor(descriptor: RawFd) -> Result<Self> {
+        Self::open(&path_through(descriptor))?.by_handle()
+    }
+
+    /// The same folder by a path that leads there wherever it has been moved, and whatever is mounted over it. Only Linux has one.
+    /// That path, and those of the folders in it, last as long as this does.
+    pub fn by_handle(&self) -> Result<Self> {
+        let same = Self { path: path_through(self.handle.as_raw_fd()), ..self.clone() };
+        same.check_place().map(|()| same)
+    }
+
+    /// Whether both are one folder.
+    pub fn is(&self, other: &Self) -> bool {
+        self.identity == other.identity
     }
 
     /// Where it is.
@@ -199,6 +217,11 @@ impl Dir {
         self.open_with(name, OpenOptions::new().create(true).truncate(false).mode(0o600))
     }
 
+    /// Opens a file to read and write that must be there.
+    pub fn file_to_change(&self, name: impl AsRef<Path>) -> Result<File> {
+        self.open_with(name, &mut OpenOptions::new())
+    }
+
     /// Makes a private file that has no name, and so ends with its handle.
     pub fn nameless_file(&self) -> Result<File> {
         let handle = self.in_place(|| attempt(Call::Open, &self.path, || tempfile::tempfile_in(&self.path)))?;
@@ -244,6 +267,11 @@ impl Dir {
     pub fn replace_privately(&self, name: impl AsRef<Path>, bytes: &[u8]) -> Result<()> {
         self.replace_through(&name.as_ref().with_extension("draft"), name.as_ref(), bytes, 0o600, File::sync)?;
         self.sync()
+    }
+
+    /// Replaces a file likewise with its namesake in another folder, if there is one.
+    pub fn copy_from(&self, other: &Self, name: &str) -> Result<()> {
+        other.read(name)?.map_or(Ok(()), |bytes| self.replace_privately(name, &bytes))
     }
 
     /// Replaces a file in one step, without waiting for the disk: for what can be had again, and is checked when read.
@@ -353,6 +381,16 @@ impl Dir {
         let done = work();
         self.check_place().and(done)
     }
+}
+
+impl AsFd for Dir {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.handle.as_fd()
+    }
+}
+
+fn path_through(descriptor: RawFd) -> PathBuf {
+    format!("/proc/self/fd/{descriptor}").into()
 }
 
 const ASIDE: &str = ".aside-";

@@ -14,6 +14,8 @@
 //! upgrade                                                  the groups' signatures for a switch that the log could not be told of
 //! lock                                                     held, with its process id, by the node that runs
 //! mounts                                                   the parts of `data` that are on disks of their own
+//! pulse                                                    how often it has signed for anything in `data`
+//! spare/                                                   what stands in for `data` while that is empty
 //! data/                                                    all that it learns; may be lost or rolled back
 //! data/manifest                                            the parts that it must have
 //! ```
@@ -37,7 +39,7 @@ use ledgerline_net::Peer;
 use ledgerline_sharing::Seed;
 
 use crate::keyring::IDENTITY;
-use crate::storage::Inventory;
+use crate::storage::{Inventory, spare};
 use crate::{Config, Keyring, programs};
 
 /// The folder in `data` that has one for each of the council's terms.
@@ -58,19 +60,23 @@ const HEIR: &str = "LEDGERLINE_INHERITS_LOCK";
 
 impl Lock {
     /// Replaces this process with a new run of its command line, which keeps its id and never lets go of the folder.
-    pub fn start_again(self) -> io::Error {
+    pub fn start_again(self, folder: &Folder) -> io::Error {
         let own = std::env::current_exe().ok().filter(|path| path.metadata().is_ok());
         let mut program = Command::new(own.unwrap_or_else(|| programs::installed().into()));
         // Nobody hands that run the folder, whose `data` may be another by now.
-        self.hand_to(program.env(programs::NO_PREVIOUS, Rules::current().to_string()))
+        self.hand_to(folder, program.env(programs::NO_PREVIOUS, Rules::current().to_string()))
     }
 
     /// Likewise starts the next release's program.
-    pub fn start_next(self) -> io::Error {
-        self.hand_to(Command::new(programs::installed()).env(programs::IS_DUE, Rules::current().next().to_string()))
+    pub fn start_next(self, folder: &Folder) -> io::Error {
+        self.hand_to(
+            folder,
+            Command::new(programs::installed()).env(programs::IS_DUE, Rules::current().next().to_string()),
+        )
     }
 
-    fn hand_to(self, program: &mut Command) -> io::Error {
+    fn hand_to(self, folder: &Folder, program: &mut Command) -> io::Error {
+        let _handles = folder.hand_on_displaced(program);
         program.arg0(programs::installed()).args(std::env::args_os().skip(1)).env(HEIR, "1").stdin(self.file).exec()
     }
 }
@@ -81,13 +87,15 @@ pub struct Folder {
     path: PathBuf,
     dir: Arc<OnceLock<Dir>>,
     data: Arc<OnceLock<Dir>>,
+    /// Whether the node runs in its spare folder, once that is settled.
+    is_in_spare: Arc<OnceLock<bool>>,
     inventory: Arc<Mutex<Inventory>>,
 }
 
 impl Folder {
     /// A folder that may or may not hold a node yet.
     pub fn new(path: PathBuf) -> Self {
-        Self { path, dir: Arc::default(), data: Arc::default(), inventory: Arc::default() }
+        Self { path, dir: Arc::default(), data: Arc::default(), is_in_spare: Arc::default(), inventory: Arc::default() }
     }
 
     /// The folder of a node, if this program can read what it holds.
@@ -103,7 +111,21 @@ impl Folder {
 
     /// Where the node keeps all that it learns.
     pub fn data(&self) -> PathBuf {
-        self.path.join("data")
+        if self.is_in_spare() { self.path.join(spare::SPARE).join("data") } else { self.path.join("data") }
+    }
+
+    pub(crate) fn is_in_spare(&self) -> bool {
+        self.is_in_spare.get().copied().unwrap_or_else(|| self.dir().and_then(spare::is_in_use).unwrap_or(false))
+    }
+
+    /// Settles that for this handle and its clones.
+    pub(crate) fn settle_in(&self, is_spare: bool) {
+        _ = self.is_in_spare.set(is_spare);
+    }
+
+    /// The folder that [`Folder::data`] is in.
+    pub(crate) fn site(&self) -> Result<Dir, FileError> {
+        if self.is_in_spare() { Dir::open(&self.path.join(spare::SPARE)) } else { self.dir().cloned() }
     }
 
     /// The handle on this folder. It is opened once, and shared by clones.
@@ -113,7 +135,10 @@ impl Folder {
 
     /// The same for [`Folder::data`].
     pub fn data_dir(&self) -> Result<&Dir, FileError> {
-        open_once(&self.data, || self.dir()?.in_place(|| Dir::open(&self.data())))
+        open_once(&self.data, || {
+            self.settle_in(self.is_in_spare());
+            self.dir()?.in_place(|| Dir::open(&self.data()))
+        })
     }
 
     pub(crate) fn inventory(&self) -> &Mutex<Inventory> {

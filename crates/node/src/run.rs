@@ -152,7 +152,8 @@ async fn serve(folder: Folder, tap: Arc<dyn Tap>, running_since_ms: Option<u64>)
             if !folder.dir()?.is_in_place()? {
                 return Err(why);
             }
-            let error = if let NodeError::Superseded = why { lock.start_next() } else { lock.start_again() };
+            let error =
+                if let NodeError::Superseded = why { lock.start_next(&folder) } else { lock.start_again(&folder) };
             tracing::error!(%error, "cannot start again");
             return Err(why);
         }

@@ -7,7 +7,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_disk::{Dir, FileError};
+use ledgerline_disk::Dir;
 use ledgerline_ledger::{Snapshot, State};
 use ledgerline_node_core::Node;
 use ledgerline_store::{Error, Store};
@@ -84,10 +84,7 @@ fn erase(node: &Node, state: &State, estates: &[Tenure]) -> Result<(), Error> {
     let keys = erase_keys(node, state);
     let Some(seats) = node.folder().data_dir()?.folder(SEATS)? else { return keys };
     let spent = Tenure::on_disk(node.folder())?.into_iter().filter(|&tenure| is_spent(state, estates, tenure));
-    let erase = |tenure: Tenure| {
-        let _retiring = node.folder().retire(&tenure.path())?;
-        erase_seat(&seats, tenure)
-    };
+    let erase = |tenure: Tenure| Ok(node.folder().erase_part(&tenure.path(), || Ok(erase_seat(&seats, tenure)?))?);
     spent.map(erase).fold(keys, Result::and)
 }
 
@@ -106,24 +103,11 @@ fn erase_seat(seats: &Dir, tenure: Tenure) -> Result<(), Error> {
     Ok(())
 }
 
-/// Opens the store in a seat's folder. One whose key is lost is set aside until Release, since the key may yet be found.
-pub(super) fn open_store<T>(seat: &Dir, retire: impl FnOnce() -> Result<T, FileError>) -> Result<Store, Error> {
-    let open = || Store::open_in(seat.make_folder(SHARES)?);
-    match open() {
-        Err(Error::KeyLost) => {
-            let _retiring = retire()?;
-            let aside = seat.path().join(seat.set_aside(SHARES)?);
-            tracing::error!(aside = %aside.display(), "both copies of a store's key are lost; the seat starts empty");
-            open()
-        }
-        opened => opened,
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use ledgerline_disk::faults::{self, Call};
     use ledgerline_ledger::PartitionId;
+    use ledgerline_node_core::storage::open_store;
     use ledgerline_sharing::Digest;
 
     use super::*;

@@ -48,7 +48,7 @@ use ledgerline_messages::saving::Papers;
 use ledgerline_messages::wire;
 use ledgerline_node_core::Node;
 use ledgerline_node_core::ailments::Duty;
-use ledgerline_node_core::storage::{Owner, SEATS, SHARES};
+use ledgerline_node_core::storage::{Owner, SEATS, SHARES, open_store};
 pub use ledgerline_node_core::tenure::Tenure;
 use ledgerline_query::{Format, Rate};
 use ledgerline_sharing::{Digest, Fp, Shares};
@@ -157,7 +157,7 @@ impl Seat {
         let folder = node.folder().data_dir()?.make_folder(SEATS)?.make_folder(home.folder_name())?;
         Owner::new(node.id(), node.network()).claim(&folder)?;
         let bids = Bids::open(folder.clone())?;
-        let store = erasure::open_store(&folder, || node.folder().retire(&format!("{}/{SHARES}", home.path())))?;
+        let store = open_store(&folder, || node.folder().retire(&format!("{}/{SHARES}", home.path())))?;
         // A full disk must still serve what it holds. This is tried again each second.
         _ = node.folder().list_new_parts();
         let mut index = Index::new(range);
@@ -331,6 +331,7 @@ impl Seat {
             self.note(Duty::Stage, !matches!(staged, Err(Error::Full | Error::Io(_))));
         }
         staged?;
+        self.node.folder().note_signing();
         let settling = lock(&self.settling);
         if !bid.is_closed(&name, &self.index.borrow()) {
             return Ok(());

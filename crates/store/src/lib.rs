@@ -11,6 +11,7 @@
 //!
 //! Every call blocks. Any number of threads may read and write at once.
 
+mod absorb;
 mod batch;
 mod catalogue;
 mod disk;

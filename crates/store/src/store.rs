@@ -131,7 +131,7 @@ impl Store {
         })
     }
 
-    fn name_staged(&self, name: &Digest, writer: Writer) -> Result<(), Error> {
+    pub(crate) fn name_staged(&self, name: &Digest, writer: Writer) -> Result<(), Error> {
         let (partial, _) = writer.finish()?;
         let (_naming, disk, staged) = (self.naming()?, &self.vault.disk, FileName::Staged(*name));
         let repeated = disk.open(&staged.to_string())?.is_some();

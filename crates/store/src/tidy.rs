@@ -108,13 +108,17 @@ impl Store {
         }
     }
 
-    fn rewrite(&self, batches: &[Stored], generation: u64) -> Result<(), Error> {
+    /// Writes batches, which may be another store's, to a file that has no name yet.
+    pub(crate) fn copy(&self, batches: &[Stored], entry: impl Fn(&Stored) -> Entry) -> Result<Writer, Error> {
+        let mut writer = Writer::begin(&self.vault, &batches.iter().map(&entry).collect::<Vec<_>>())?;
+        batches.iter().try_for_each(|batch| writer.metadata(&entry(batch), &snapshot::metadata(batch)?))?;
+        snapshot::read_through(batches, |columns, rows| writer.rows(columns, rows)).map(|()| writer)
+    }
+
+    pub(crate) fn rewrite(&self, batches: &[Stored], generation: u64) -> Result<(), Error> {
         let (Some(first), Some(last)) = (batches.first(), batches.last()) else { return Ok(()) };
         let entry = |batch: &Stored| Entry { place: Some((batch.id.sequence, batch.position)), ..batch.entry.clone() };
-        let mut writer = Writer::begin(&self.vault, &batches.iter().map(entry).collect::<Vec<_>>())?;
-        batches.iter().try_for_each(|batch| writer.metadata(&entry(batch), &snapshot::metadata(batch)?))?;
-        snapshot::read_through(batches, |columns, rows| writer.rows(columns, rows))?;
-        let (partial, length) = writer.finish()?;
+        let (partial, length) = self.copy(batches, entry)?.finish()?;
 
         let contents = Contents::Merged { first: first.id.sequence, last: last.id.sequence };
         let name = SegmentName { generation, contents };

@@ -16,6 +16,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use tokio::process::{Child, Command};
 use tokio::time::sleep;
 
+use crate::Failure;
 use crate::home::anonymous;
 
 pub(super) const POLL: Duration = Duration::from_millis(20);
@@ -37,7 +38,9 @@ fn is_doomed(pid: u32) -> bool {
 
 /// `program node VERB FOLDER`, with its log in the folder, and out of reach of the terminal's Ctrl-C.
 pub(super) fn command(program: &Path, verb: &str, folder: &Folder) -> anyhow::Result<Command> {
-    if let Some(lacked) = folder.accept_data()? {
+    if let Some(awaited) = folder.misplaced_disk()? {
+        bail!(Failure::Refused(format!("the node in {} waits for {awaited}", folder.path().display())));
+    } else if let Some(lacked) = folder.accept_data()? {
         eprintln!("warning: a node starts on what it has, though {lacked}");
     }
     let log = folder.data().join("node.log");

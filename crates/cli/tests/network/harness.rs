@@ -134,11 +134,13 @@ impl Cooperative {
         }
     }
 
-    /// Kills nodes, and waits until their files are still.
+    /// Kills nodes, and waits until their files are still. That must leave none lacking a part, which `local start` would pass over.
     pub fn kill(&self, indices: &[usize]) {
-        self.signal(Signal::KILL, indices);
         let folders = ledgerline_cli::local::folders(&self.dir).unwrap();
+        let whole = Vec::from_iter(indices.iter().filter(|&&index| matches!(folders[index].awaited_disk(), Ok(None))));
+        self.signal(Signal::KILL, indices);
         eventually("killed nodes are gone", || indices.iter().all(|&index| !folders[index].is_locked()));
+        whole.into_iter().for_each(|&index| assert_eq!(folders[index].awaited_disk().unwrap_or_default(), None));
     }
 
     /// Deletes all that a stopped node has learnt.

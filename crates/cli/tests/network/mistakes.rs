@@ -69,8 +69,9 @@ fn the_doctor_fails_just_the_data_at_which_a_node_would_wait() {
     fs::remove_dir_all(&data).unwrap();
     assert!(disk()["detail"].as_str().unwrap().ends_with("free") && !data.exists());
     fs::create_dir(&data).unwrap();
-    advises("node accept-data");
+    assert!(disk()["detail"].as_str().unwrap().ends_with("free"), "it would run beside an empty one");
     fs::create_dir(data.join("log")).unwrap();
+    advises("node accept-data");
     advises("manifest is missing");
     network.run(&["node", "accept-data", data.parent().unwrap().to_str().unwrap()]).ok();
     assert!(disk()["detail"].as_str().unwrap().ends_with("free"));

@@ -112,3 +112,20 @@ async fn no_block_is_lost_with_the_metadata_of_every_members_archives() {
     }
     goes_on(council).await;
 }
+
+mod open_bugs {
+    use std::time::Duration;
+
+    use super::*;
+
+    /// UL14. None of them can tell what it has signed since the last final block.
+    #[tokio::test]
+    #[should_panic(expected = "the log has stopped")]
+    async fn the_log_goes_on_though_every_members_last_votes_have_rotted() {
+        let council = stopped(4).await;
+        for index in 0..4 {
+            flip(&files_in(council.config(index).folder.join("log/votes")).pop().unwrap(), |_| 0);
+        }
+        assert!(tokio::time::timeout(Duration::from_secs(10), goes_on(council)).await.is_ok(), "the log has stopped");
+    }
+}

@@ -217,7 +217,7 @@ impl Usher {
         if current.tip.height > council.opened_after() {
             self.dismiss().await;
         }
-        node.chamber.council().iter().for_each(|seat| seat.rest_on(secured_height, node.log.last_block()));
+        node.chamber.council().iter().for_each(|seat| seat.rest_on(secured_height, node.log.last_synced_block()));
         let superseded = secured_height > council.opened_after() && self.outgoing.is_none();
         let sweep = (council.issued(), if superseded { council.term() } else { 0 });
         if self.swept != Some(sweep) {
@@ -303,8 +303,7 @@ fn erase(node: &Node, is_over: impl Fn(u32) -> bool) -> io::Result<()> {
     let Some(terms) = node.folder.data_dir()?.folder(TERMS)? else { return Ok(()) };
     for (term, name) in terms_on_disk(&node.folder)? {
         if is_due(term, era_of(&name).unwrap_or(now)) {
-            let retiring = node.folder.retire(&format!("{TERMS}/{name}")).map_err(io::Error::from);
-            match retiring.and_then(|_retiring| ledgerline_council::erase(&terms, &name)) {
+            match node.folder.erase_part(&format!("{TERMS}/{name}"), || ledgerline_council::erase(&terms, &name)) {
                 Ok(()) => tracing::info!(term, "erased a term's share and blocks"),
                 failed => outcome = failed,
             }

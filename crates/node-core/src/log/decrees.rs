@@ -62,7 +62,9 @@ pub(super) fn bind(log: &Log, replica: &Replica, decree: Decree) -> Option<()> {
             || writer.saved.iter().all(|certified| certified.block.header.height <= decree.from.height);
         (is_latest && decree.keeps(state) && keeps_saved).then_some(())?;
         if writer.doubt.is_some() {
-            tracing::error!("no pledge: this node has lost its last blocks, and cannot tell how far it had vouched");
+            tracing::error!(
+                "no pledge: this node cannot tell how far it had vouched, and may have lost its last blocks"
+            );
             return None;
         }
         let (era, vouched) = log.vouched.inherited;

@@ -1,4 +1,4 @@
-//! A node that has lost both [its mark](super::watermark) and the end of its blocks cannot tell how far it has vouched.
+//! A node that has lost [its mark](super::watermark) cannot tell how far it has vouched: blocks that look whole may have been cut short.
 //!
 //! So it pledges itself to no decree until it has a block that was made since. The start writes those files anew, so an empty one
 //! remembers this.
@@ -9,7 +9,7 @@ use ledgerline_ledger::Snapshot;
 
 use super::watermark::Watermark;
 
-const FILE: &str = "doubt";
+pub const FILE: &str = "doubt";
 
 pub struct Doubt {
     since_ms: u64,
@@ -19,7 +19,7 @@ impl Doubt {
     /// That of a node which has just found such a loss, or had found one at an earlier start.
     pub fn recall(dir: &Dir, has_found_loss: bool) -> Result<Option<Self>> {
         if has_found_loss {
-            tracing::error!("the last blocks may be lost, and so is the word of how far this node has vouched");
+            tracing::error!("the word of how far this node has vouched is lost, and its last blocks may be too");
             dir.overwrite(FILE, &[])?;
         }
         Ok(dir.has(FILE)?.then(|| Self { since_ms: now_ms() }))

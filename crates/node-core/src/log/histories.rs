@@ -94,6 +94,11 @@ impl Title {
         }
     }
 
+    /// Whether a file is a book, or goes with one.
+    pub(super) fn is_file(name: &str) -> bool {
+        name.starts_with(PREFIX) || name.starts_with(VOLUME)
+    }
+
     fn file_name(self) -> String {
         match self {
             Self::Whole(History::Public(volume)) => format!("{VOLUME}{volume}"),
@@ -405,7 +410,7 @@ impl Histories {
 
     /// Has every book on disk lose them now. No book may be in use.
     pub fn cut(&self, dropped: &Dropped) -> Result<()> {
-        let is_book = |name: &String| (name.starts_with(PREFIX) || name.starts_with(VOLUME)) && !name.contains('.');
+        let is_book = |name: &String| Title::is_file(name) && !name.contains('.');
         self.drop_positions(dropped.clone());
         for name in self.names()?.into_iter().filter(is_book) {
             BufferedBook::new(self.folder.clone(), name, dropped.clone()).begin_sync()?.run()?;

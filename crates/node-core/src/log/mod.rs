@@ -20,6 +20,7 @@ mod jumps;
 mod loans;
 mod marks;
 mod mending;
+mod merge;
 mod peek;
 mod reprints;
 mod saved;
@@ -34,7 +35,7 @@ mod watermark;
 
 use std::cell::LazyCell;
 use std::collections::BTreeSet;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
@@ -51,6 +52,7 @@ pub use self::decrees::{hear_decree, pledge};
 use self::doubt::Doubt;
 use self::histories::{Histories, Title};
 use self::marks::Marks;
+pub(crate) use self::merge::merge;
 pub use self::peek::{blocks_beside, peek};
 use self::saved::{BlockFiles, SNAPSHOT, SavedBlocks};
 pub use self::serve::{has_secured, serve_records, serve_remains, serve_secured, serve_unproved, serve_update};
@@ -74,6 +76,8 @@ pub struct Log {
     saving: Mutex<Option<[Option<Stamp>; 2]>>,
     /// Whether the disk has all that the replica has. After a failure it is false until the next snapshot is saved.
     is_on_disk: AtomicBool,
+    /// The height up to which the blocks would survive a power cut. Empty ones are not waited for.
+    synced: AtomicU64,
     vouched: Watermark,
     tail: Mutex<Tail>,
     unsaved: Notify,
@@ -105,8 +109,10 @@ impl Log {
     /// Brings `replica` as far as the disk allows.
     pub fn open(node: &Folder, me: PublicKey, replica: &Replica) -> Result<Self, FileError> {
         let dir = node.data_dir()?.make_folder("log")?;
+        // Even an empty file shows that this is no new disk.
+        let has_run = dir.has(saved::BLOCKS[0])?;
         let mut saved = SavedBlocks::read(&dir)?;
-        let (unread, may_be_cut) = (saved.failure.take(), saved.may_be_cut);
+        let unread = saved.failure.take();
         let log = Self {
             me,
             folder: node.clone(),
@@ -119,7 +125,8 @@ impl Log {
             }),
             saving: Mutex::default(),
             is_on_disk: true.into(),
-            vouched: Watermark::open(&dir)?,
+            synced: AtomicU64::default(),
+            vouched: Watermark::open(node, &dir)?,
             tail: Mutex::default(),
             unsaved: Notify::new(),
             due: watch::Sender::default(),
@@ -148,9 +155,9 @@ impl Log {
             }
             tracing::warn!(%error, "starting from the blocks' other copy");
         }
-        let has_lost_mark =
-            log.vouched.was_lost && replica.current().tip.height > 0 && node.rules()?.has(Feature::VouchedMark);
-        lock(&log.writer).doubt = Doubt::recall(&log.dir, has_lost_mark && may_be_cut)?;
+        let has_run = has_run || replica.current().tip.height > 0;
+        let has_lost_mark = log.vouched.was_lost && has_run && node.rules()?.has(Feature::VouchedMark);
+        lock(&log.writer).doubt = Doubt::recall(&log.dir, has_lost_mark)?;
         log.note(log.write_snapshot().and_then(|()| log.rewrite_blocks(&mut lock(&log.writer))));
         if log.vouched.was_lost {
             let state = &replica.current().state;
@@ -182,6 +189,12 @@ impl Log {
     /// The last block that it has, unless it has just jumped to a snapshot.
     pub fn last_block(&self) -> Option<CertifiedBlock> {
         lock(&self.tail).after(0).last().cloned()
+    }
+
+    /// The last of those that a start after a power cut would come to.
+    pub fn last_synced_block(&self) -> Option<CertifiedBlock> {
+        let synced = self.synced.load(Ordering::SeqCst);
+        lock(&self.tail).after(0).take_while(|it| it.block.header.height <= synced).last().cloned()
     }
 
     /// Whether every state that has been read from the replica would survive a power cut.
@@ -293,13 +306,16 @@ impl Log {
         due.into_iter().for_each(|due| _ = self.due.send_replace(Some(due)));
     }
 
-    /// Waits for the disk, unless the blocks hold no entry.
+    /// Waits for the disk if the blocks hold an entry, or are the first after a jump: a seat that is far behind skips to those.
     fn write_blocks(&self, writer: &mut Writer, blocks: &[CertifiedBlock]) {
-        if self.is_on_disk() {
-            let is_entry = |bytes: &Bytes| matches!(borsh::from_slice(bytes), Ok(Item::Entry(_)));
-            let has_entries = blocks.iter().flat_map(|certified| &certified.block.entries).any(is_entry);
-            let written = blocks.iter().try_for_each(|block| writer.blocks.append(block));
-            self.note(written.and_then(|()| if has_entries { writer.blocks.sync(&self.dir) } else { Ok(()) }));
+        let Some(last) = blocks.last().filter(|_| self.is_on_disk()) else { return };
+        let is_entry = |bytes: &Bytes| matches!(borsh::from_slice(bytes), Ok(Item::Entry(_)));
+        let has_entries = blocks.iter().flat_map(|certified| &certified.block.entries).any(is_entry);
+        let is_due = has_entries || lock(&self.tail).after(0).next().is_none();
+        let written = blocks.iter().try_for_each(|block| writer.blocks.append(block));
+        self.note(written.and_then(|()| if is_due { writer.blocks.sync(&self.dir) } else { Ok(()) }));
+        if is_due && self.is_on_disk() {
+            self.synced.store(last.block.header.height, Ordering::SeqCst);
         }
     }
 
@@ -310,8 +326,9 @@ impl Log {
             return Err(FileError::at(&self.dir.path().join(SNAPSHOT))(std::io::Error::other("it is too old")));
         }
         let later = Vec::from_iter(tail.after(secured).chain(writer.saved.iter()).cloned());
+        let last = tail.after(secured).last().map_or(secured, |it| it.block.header.height);
         drop(tail);
-        writer.blocks.replace(&self.dir, &later)
+        writer.blocks.replace(&self.dir, &later).map(|()| self.synced.store(last, Ordering::SeqCst))
     }
 
     /// Takes note of how a write went that was to bring the disk level with the replica. The caller holds `writer`.

@@ -11,14 +11,18 @@ use crate::Folder;
 
 /// A replica that has come as far as the folder's disk allows.
 pub fn peek(folder: &Folder) -> Result<Replica> {
-    let replica = Replica::new(folder.network()?.into());
-    if !folder.dir()?.has("data/log")? {
-        return Ok(replica);
+    match folder.site()?.has("data/log")? {
+        true => read(folder, &Dir::open(&folder.data().join("log"))?),
+        false => Ok(Replica::new(folder.network()?.into())),
     }
+}
+
+/// The same for any folder that has its log.
+pub(super) fn read(folder: &Folder, dir: &Dir) -> Result<Replica> {
+    let replica = Replica::new(folder.network()?.into());
     // The blocks come first, since a node lets go of them only when a later snapshot is on disk.
-    let dir = Dir::open(&folder.data().join("log"))?;
-    let mut blocks = SavedBlocks::read(&dir)?;
-    if let Some((_, snapshot)) = saved::snapshot(&dir, &replica)?.and_then(|verified| verified.snapshot) {
+    let mut blocks = SavedBlocks::read(dir)?;
+    if let Some((_, snapshot)) = saved::snapshot(dir, &replica)?.and_then(|verified| verified.snapshot) {
         replica.publish(snapshot.into());
     }
     while let Some(verified) = blocks.next(&replica)? {

@@ -13,7 +13,8 @@ use super::copies::{self, Copies};
 use super::frames::{Frames, Unknown};
 
 pub const SNAPSHOT: &str = "snapshot";
-const BLOCKS: [&str; 2] = ["blocks", "blocks.copy"];
+pub const SNAPSHOTS: [&str; 2] = [SNAPSHOT, "snapshot.copy"];
+pub const BLOCKS: [&str; 2] = ["blocks", "blocks.copy"];
 
 /// The later of the snapshot's two copies, of those that are genuine.
 ///
@@ -85,22 +86,15 @@ pub struct SavedBlocks {
     read_ms: u64,
     /// Why one of the two files could not be read, if so.
     pub(crate) failure: Option<FileError>,
-    /// Whether either does not end with a sound block.
-    pub(crate) may_be_cut: bool,
 }
 
 impl SavedBlocks {
     pub fn read(dir: &Dir) -> Result<Self> {
         let mut blocks: Vec<CertifiedBlock> = Vec::new();
         let mut failure = None;
-        let mut may_be_cut = false;
-        let mut read = |mut file: Frames| {
-            let sound = file.read_on::<CertifiedBlock>()?;
-            may_be_cut |= sound.is_empty() || file.has_more();
-            Ok([sound, file.search()?])
-        };
+        let read = |mut file: Frames| Ok([file.read_on::<CertifiedBlock>()?, file.search()?]);
         for name in BLOCKS {
-            match Frames::open(dir, name).and_then(&mut read) {
+            match Frames::open(dir, name).and_then(read) {
                 Ok(found) => blocks.extend(found.into_iter().flatten()),
                 Err(error) if failure.is_some() || Unknown::is_cause_of(&error) => return Err(error),
                 Err(error) => failure = Some(error),
@@ -109,7 +103,7 @@ impl SavedBlocks {
         blocks.sort_by_key(|certified| certified.block.header.height);
         blocks.dedup();
         let path = dir.path().join(BLOCKS[0]);
-        Ok(Self { path, blocks: blocks.into(), read_ms: now_ms(), failure, may_be_cut })
+        Ok(Self { path, blocks: blocks.into(), read_ms: now_ms(), failure })
     }
 
     /// Takes the block that the replica needs next, if that is here.

@@ -12,9 +12,9 @@ use ledgerline_messages::wire;
 use ledgerline_sharing::Digest;
 
 use super::frames::{checksum, is_checksum_of};
-use crate::{blocking, lock};
+use crate::{Folder, blocking, lock};
 
-const FILES: [&str; 2] = ["vouched", "vouched.copy"];
+pub const FILES: [&str; 2] = ["vouched", "vouched.copy"];
 const DRAFT: &str = "vouched.draft";
 
 type Level = (Era, Position);
@@ -30,6 +30,7 @@ pub struct Watermark {
 }
 
 struct Mark {
+    node: Folder,
     dir: Dir,
     /// Each copy, if it has opened.
     files: Mutex<[Option<File>; 2]>,
@@ -42,6 +43,7 @@ impl Mark {
         let mut files = lock(&self.files);
         if level > *lock(&self.on_disk) {
             self.renew_unless(&mut files, level, |file| write(file, level).and_then(|()| file.sync()).is_ok())?;
+            self.node.note_signing();
             *lock(&self.on_disk) = level;
         }
         Ok(())
@@ -63,7 +65,7 @@ impl Mark {
 
 impl Watermark {
     /// The caller syncs the folder.
-    pub fn open(dir: &Dir) -> Result<Self> {
+    pub fn open(node: &Folder, dir: &Dir) -> Result<Self> {
         let found = FILES.map(|name| read(&dir.file_to_write(name)?));
         let levels = found.each_ref().map(|it| it.as_ref().ok().copied().flatten());
         let inherited = levels[0].max(levels[1]);
@@ -77,7 +79,12 @@ impl Watermark {
                 _ = reset(file, inherited);
             }
         }
-        let mark = Arc::new(Mark { dir: dir.clone(), files: Mutex::new(files), on_disk: Mutex::default() });
+        let mark = Arc::new(Mark {
+            node: node.clone(),
+            dir: dir.clone(),
+            files: Mutex::new(files),
+            on_disk: Mutex::default(),
+        });
         Ok(Self {
             inherited: inherited.unwrap_or_default(),
             was_lost: inherited.is_none(),

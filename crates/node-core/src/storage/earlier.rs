@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use ledgerline_disk::{Dir, FileError};
-use ledgerline_ledger::Snapshot;
+use ledgerline_ledger::{Rules, Snapshot};
 
 use super::owner::is_mark;
 use super::{DATA, MANIFEST, MOUNTS, begin};
@@ -16,6 +16,11 @@ const EMPTIED: &str = "data-was-emptied";
 
 /// The folders that one of them makes along with a `data` that was deleted, and how soon. The first release makes both in one call.
 const REMADE: [(&str, Duration); 2] = [("council", Duration::from_millis(10)), ("log", Duration::from_secs(1))];
+
+/// Whether every program that can run on a folder of some rules keeps the manifest, and watches `data`, by itself.
+pub fn keeps_manifest(rules: Rules) -> bool {
+    rules >= Rules(4)
+}
 
 pub(super) fn was_mounted(node: &Dir) -> Result<bool, FileError> {
     node.has(MOUNTED)

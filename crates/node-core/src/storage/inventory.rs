@@ -7,10 +7,9 @@ use std::io;
 
 use ledgerline_client::lock;
 use ledgerline_disk::{Dir, FileError, Found};
-use ledgerline_ledger::Rules;
 
 use super::parts::{self, DATA, Part, Sign, is_within};
-use super::{MANIFEST, MOUNTS, Manifest, Mounts, encode, read};
+use super::{MANIFEST, MOUNTS, Manifest, Mounts, earlier, encode, read};
 use crate::Folder;
 
 /// The parts that a running node holds open.
@@ -25,6 +24,10 @@ pub(crate) struct Inventory {
 impl Inventory {
     pub(super) fn hold(&mut self, parts: Vec<Part>) {
         self.parts.extend(parts.into_iter().map(|part| (part.name.clone(), part)));
+    }
+
+    pub(super) fn parts(&self) -> impl Iterator<Item = &Part> {
+        self.parts.values()
     }
 
     fn is_retiring(&self, name: &str) -> bool {
@@ -71,9 +74,9 @@ impl Folder {
 
     /// Marks and lists the parts that have been made since, and mends the record of the others. This blocks.
     pub fn list_new_parts(&self) -> Result<(), FileError> {
-        // An earlier program erases seats and terms, and tells no manifest. This also fails while the node's folder is being deleted.
-        let with_inner = self.rules()? == Rules::current();
-        let (node, data, mut inventory) = (self.dir()?, self.data_dir()?, lock(self.inventory()));
+        // This also fails while the node's folder is being deleted.
+        let with_inner = earlier::keeps_manifest(self.rules()?);
+        let (node, data, mut inventory) = (&self.site()?, self.data_dir()?, lock(self.inventory()));
         let mut new = Vec::new();
         for name in parts::names(data, with_inner)? {
             let is_due = match inventory.parts.get(&name) {
@@ -97,17 +100,18 @@ impl Folder {
             Some(found) if found == manifest && new.is_empty() => {}
             _ => data.overwrite(MANIFEST, &manifest)?,
         }
-        inventory.hold(new);
+        if !new.is_empty() {
+            inventory.hold(new);
+            _ = self.write_pulse(&inventory, 0);
+        }
         keep(node, MOUNTS, &encode(&mounts))
     }
 
     /// Marks a part, and waits until it is durable. One that nothing shows yet is left for later.
     fn secure(&self, name: &str) -> Result<Option<Part>, FileError> {
-        let open = || Part::open(self.dir()?, name);
+        let open = || Part::open(&self.site()?, name);
         let Some(part) = open()? else { return Ok(None) };
-        if let Some(owner) =
-            self.claimant()?.filter(|_| matches!(part.sign, Sign::Mark | Sign::MendedMark) && !part.is_shown())
-        {
+        if let Some(owner) = self.claimant()?.filter(|_| part.sign.is_mark() && !part.is_shown()) {
             owner.claim(&part.dir)?;
         }
         let Some(part) = open()?.filter(Part::is_shown) else { return Ok(None) };

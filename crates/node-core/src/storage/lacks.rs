@@ -28,6 +28,16 @@ impl Lacks {
         self.all.is_empty()
     }
 
+    /// Whether it is this alone.
+    pub fn is_only(&self, name: &str) -> bool {
+        self.all.iter().all(|(lacked, _)| lacked == name)
+    }
+
+    /// Whether anything is wrong in this way.
+    pub fn has_any(&self, how: &str) -> bool {
+        self.all.iter().any(|it| it.1 == how)
+    }
+
     /// Whether a part lies in one that is named already.
     pub fn covers(&self, name: &str) -> bool {
         self.all.iter().any(|(folder, _)| is_within(name, folder))

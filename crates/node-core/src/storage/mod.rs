@@ -7,12 +7,20 @@
 //!
 //! `data/manifest` lists the parts. It travels with them, so an old copy of `data` is whole, and half of one is not. `mounts`, beside
 //! the keys, lists those that are on disks of their own, since what lies under a mount point may be an old copy too.
+//!
+//! A copy, or a move that looks like a deletion, cannot be seen until its disk is mounted. A node that runs just then still reaches
+//! the [displaced] folder, and [merges](merge) the two. One that was stopped finds the disk behind its [pulse], and waits.
 
+mod displaced;
 mod earlier;
+mod erasing;
 mod inventory;
 mod lacks;
+mod merge;
 mod owner;
 mod parts;
+mod pulse;
+pub(crate) mod spare;
 #[cfg(test)]
 mod tests;
 
@@ -22,17 +30,21 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_client::{blocking, lock};
 use ledgerline_disk::{Birth, Dir, FileError, Found, tree_bytes};
+use ledgerline_ledger::Rules;
 use ledgerline_messages::wire;
 use ledgerline_sharing::Digest;
+use ledgerline_store::{Error, Store};
 use tokio::time::sleep;
 
-pub use self::earlier::accept_remade;
+use self::displaced::{Displaced, INHERITED};
+pub use self::earlier::{accept_remade, keeps_manifest};
 pub(crate) use self::inventory::Inventory;
 pub use self::inventory::Retiring;
 use self::lacks::Lacks;
 pub use self::owner::Owner;
-use self::parts::{DATA, Part};
+use self::parts::{DATA, Part, is_within};
 pub use self::parts::{FRAGMENTS, SEATS, SHARES};
+use self::pulse::PULSE;
 use crate::keyring::EPOCH_KEYS;
 use crate::{Folder, NodeError};
 
@@ -40,6 +52,7 @@ const MANIFEST: &str = "manifest";
 const MOUNTS: &str = "mounts";
 const MISSING: &str = "is missing";
 const UNMOUNTED: &str = "is not on the disk that it was on";
+const STALE: &str = "is on a new disk, which lacks what this node last signed for";
 const LOOK: Duration = Duration::from_secs(1);
 /// Files that come back one by one have all come when nothing has grown for this long.
 const STILLNESS: Duration = Duration::from_secs(3);
@@ -55,6 +68,8 @@ enum Storage {
     Whole(Vec<Part>),
     /// It has no manifest, and is to be taken as it is: it is deleted, new, or of an earlier release.
     Unlisted,
+    /// It has nothing at all, and is not known to wait for a disk. The node runs in its [spare] folder.
+    Emptied(Lacks),
     /// Why the node must not run on it.
     Lacking(Lacks),
 }
@@ -64,10 +79,11 @@ impl Folder {
     pub fn accept_data(&self) -> Result<Option<String>, FileError> {
         // The node that has this handle must not find `data` opened for it.
         let folder = Self::new(self.path().into());
-        match examine(&folder)? {
+        folder.settle_in(false);
+        match examine(&folder, &[])? {
             Storage::Whole(_) => Ok(None),
             Storage::Unlisted => begin(&folder).map(|()| None),
-            Storage::Lacking(lacks) => {
+            Storage::Emptied(lacks) | Storage::Lacking(lacks) => {
                 lacks.remove_dead_links(folder.dir()?)?;
                 begin(&folder).and_then(|()| folder.take_stock()).map(|()| Some(lacks.to_string()))
             }
@@ -76,25 +92,35 @@ impl Folder {
 
     /// What a node that starts now would wait for, and what to do if that is not coming. Fails if `data` is another node's.
     pub fn awaited_disk(&self) -> Result<Option<String>, FileError> {
-        let Storage::Lacking(why) = examine(self)? else { return Ok(None) };
+        let Storage::Lacking(why) = examine(self, &[])? else { return Ok(None) };
         Ok(Some(self.advice(&why)))
+    }
+
+    /// The same, if a disk is known to be unmounted or to hide something. What it lacks is then not lost, but out of reach.
+    pub fn misplaced_disk(&self) -> Result<Option<String>, FileError> {
+        let Storage::Lacking(why) = examine(self, &[])? else { return Ok(None) };
+        Ok([UNMOUNTED, STALE].into_iter().any(|how| why.has_any(how)).then(|| self.advice(&why)))
     }
 
     fn advice(&self, lacks: &Lacks) -> String {
         let command = format!("ledgerline node accept-data {}", self.path().display());
-        format!(
-            "a disk to be mounted, or files to be put back, since {lacks}; if all of that is lost for good, run `{command}`"
-        )
+        let awaited = match lacks.has_any(STALE) {
+            true => "a disk to be unmounted, and mounted again once the node runs on what it had",
+            false => "a disk to be mounted, or files to be put back",
+        };
+        format!("{awaited}, since {lacks}; if all of that is lost for good, run `{command}`")
     }
 
     /// Lists what is there, and puts that on record.
     fn take_stock(&self) -> Result<(), FileError> {
         self.list_new_parts()?;
-        earlier::forget_notes(self.dir()?)
+        earlier::forget_notes(self.dir()?)?;
+        self.write_pulse(&lock(self.inventory()), 0)
     }
 }
 
-fn examine(folder: &Folder) -> Result<Storage, FileError> {
+/// A part may be stale if what it has `displaced` is at hand.
+fn examine(folder: &Folder, displaced: &[(String, Dir)]) -> Result<Storage, FileError> {
     folder.check_owner()?;
     let node = folder.dir()?;
     let (mounts, is_on_record) = match read::<Mounts>(node, MOUNTS)? {
@@ -103,12 +129,18 @@ fn examine(folder: &Folder) -> Result<Storage, FileError> {
     };
     let (mut lacks, mut parts) = (Lacks::new(node), Vec::new());
     let manifest = read_manifest(folder, mounts.get(DATA), is_on_record, &mut lacks)?;
+    let listed = || manifest.iter().flatten();
+    // A backup may drop empty folders. The first three releases list nothing in any.
+    let lists_all = folder.rules().is_ok_and(keeps_manifest);
+    let was_empty =
+        |name: &str| lists_all && parts::is_container(name) && listed().filter(|it| is_within(it, name)).count() == 1;
     // A disk of its own may be late though the manifest is lost, or older than it.
     let disks = mounts.keys().filter(|name| parts::is_lasting(name));
-    for name in BTreeSet::from_iter(manifest.iter().flatten().chain(disks)) {
+    for name in BTreeSet::from_iter(listed().chain(disks)) {
         let was_mounted = mounts.contains_key(name);
         match Part::open(node, name)? {
             _ if lacks.covers(name) && !was_mounted => {}
+            None if was_empty(name) && !was_mounted => {}
             None => lacks.add(name, MISSING),
             Some(part) if was_mounted && !part.is_mounted => lacks.add(name, UNMOUNTED),
             Some(_) if manifest.as_ref().is_none_or(|listed| !listed.contains(name)) => {}
@@ -116,11 +148,38 @@ fn examine(folder: &Folder) -> Result<Storage, FileError> {
             Some(part) => parts.push(part),
         }
     }
+    if lacks.is_empty() {
+        let is_at_hand = |name: &str| displaced.iter().any(|(part, _)| is_within(name, part));
+        stale_disks(node, &mounts, &parts)?.iter().filter(|it| !is_at_hand(it)).for_each(|it| lacks.add(it, STALE));
+    } else if lacks.is_only(&format!("{DATA}/{MANIFEST}"))
+        && spare::is_data_empty(node)?
+        && folder.rules()? == Rules::current()
+    {
+        return Ok(Storage::Emptied(lacks));
+    }
     Ok(match manifest {
         _ if !lacks.is_empty() => Storage::Lacking(lacks),
         Some(_) => Storage::Whole(parts),
         None => Storage::Unlisted,
     })
+}
+
+/// The parts that have come to be on other disks, and were copied there before the node last signed. A blank disk in the place of
+/// another is none, since that is how a dead one is replaced.
+fn stale_disks(node: &Dir, mounts: &Mounts, listed: &[Part]) -> Result<Vec<String>, FileError> {
+    let (recorded, data) = (pulse::count(node, PULSE)?, Part::open(node, DATA)?);
+    if mounts.contains_key(DATA) && spare::is_data_empty(node)? {
+        return Ok(Vec::new());
+    }
+    let (all, mut stale) = (|| data.iter().chain(listed.iter().filter(|it| it.name != DATA)), Vec::<String>::new());
+    for disk in all().filter(|it| it.is_mounted && mounts.get(&it.name) != Some(&it.birth)) {
+        for part in all().filter(|it| is_within(&it.name, &disk.name)) {
+            if !stale.iter().any(|outer| is_within(&disk.name, outer)) && part.is_behind(recorded)? {
+                stale.push(disk.name.clone());
+            }
+        }
+    }
+    Ok(stale)
 }
 
 /// If there is none, `data` is either lacking, or to be taken as it is. `disk` is the folder that was mounted there.
@@ -159,7 +218,7 @@ fn read_manifest(
 fn is_blank_disk(data: &Dir) -> Result<bool, FileError> {
     // Behind a link, the folder above may be one that this user cannot open.
     let is_mount_point = Dir::open(&data.path().join("..")).is_ok_and(|above| !data.shares_mount_with(&above));
-    Ok(is_mount_point && data.list()?.iter().all(|it| it.name == "lost+found"))
+    Ok(is_mount_point && parts::is_blank(data)?)
 }
 
 /// Whether the node has ever been able to take a seat.
@@ -168,38 +227,82 @@ pub(crate) fn has_run(node: &Dir) -> Result<bool, FileError> {
 }
 
 /// Gives `data` a manifest that asks for nothing. That comes first, so that no crash leaves a folder to wait at.
-fn begin(folder: &Folder) -> Result<(), FileError> {
-    let (node, empty) = (folder.dir()?, encode(&Manifest::new()));
+fn make(folder: &Folder) -> Result<(), FileError> {
+    let (node, empty) = (folder.site()?, encode(&Manifest::new()));
     if !node.has(DATA)? {
         let draft = format!("{DATA}.draft");
         node.make_folder(&draft)?.overwrite(MANIFEST, &empty)?;
         node.rename(draft, DATA).and_then(|()| node.sync())?;
     }
     let data = folder.data_dir()?;
-    let begun = if data.has(MANIFEST)? { Ok(()) } else { data.overwrite(MANIFEST, &empty) };
     // A full disk must still serve what it holds. The running node tries again.
-    _ = begun.and_then(|()| folder.take_stock()).inspect_err(|error| tracing::warn!(%error, "cannot list `data` yet"));
+    if !data.has(MANIFEST)? {
+        _ = data.overwrite(MANIFEST, &empty);
+    }
     Ok(())
 }
 
-/// Waits until `data` is whole, and opens it.
+fn begin(folder: &Folder) -> Result<(), FileError> {
+    make(folder)?;
+    _ = folder.take_stock().inspect_err(|error| tracing::warn!(%error, "cannot list `data` yet"));
+    Ok(())
+}
+
+/// Waits until `data` is whole or empty, and opens it or the spare folder.
 pub async fn await_data(folder: &Folder) -> Result<(), FileError> {
-    let (mut told, mut bytes) = (None, None);
-    loop {
-        match examine(folder)? {
+    let displaced = lock(&INHERITED).clone();
+    take_up(folder, displaced).await.inspect(|()| lock(&INHERITED).clear())
+}
+
+async fn take_up(folder: &Folder, mut displaced: Displaced) -> Result<(), FileError> {
+    let (node, mut told, mut bytes) = (folder.dir()?, None, None);
+    let parts = loop {
+        match examine(folder, &displaced)? {
             Storage::Lacking(why) => {
                 if told.replace(why.clone()).as_ref() != Some(&why) {
                     tracing::error!("waiting for {}", folder.advice(&why));
                 }
                 sleep(LOOK).await;
             }
-            _ if told.is_some() && bytes.replace(tree_bytes(&folder.data())) != bytes => sleep(STILLNESS).await,
-            Storage::Unlisted => return begin(folder),
-            Storage::Whole(parts) => {
-                lock(folder.inventory()).hold(parts);
-                return begin(folder);
+            // It may be amid its deletion.
+            Storage::Emptied(why) if told.is_none() => told = Some(why),
+            _ if told.is_some() && bytes.replace(tree_bytes(&node.path().join(DATA))) != bytes => {
+                sleep(STILLNESS).await
             }
+            Storage::Emptied(_) => {
+                let spare = node.make_folder(spare::SPARE)?;
+                tracing::warn!(spare = %spare.path().display(), "`data` is empty, so this node runs beside it for now");
+                folder.settle_in(true);
+                return node.remove(PULSE).and_then(|()| begin(folder));
+            }
+            Storage::Unlisted => break Vec::new(),
+            Storage::Whole(parts) => break parts,
         }
+    };
+    folder.settle_in(false);
+    lock(folder.inventory()).hold(parts);
+    // One that nothing has taken the place of was moved away, or given up.
+    displaced.retain(|(name, _)| node.has(name).unwrap_or(true));
+    make(folder)?;
+    // The disk goes on record only afterwards, so it counts as stale until it has everything.
+    for (name, from) in &displaced {
+        merge::merge(folder, name, from)?;
+    }
+    spare::give_up(folder)?;
+    begin(folder)
+}
+
+/// Opens the store in a seat's folder. One whose key is lost is set aside until Release, since the key may yet be found.
+pub fn open_store<T>(seat: &Dir, retire: impl FnOnce() -> Result<T, FileError>) -> Result<Store, Error> {
+    let open = || Store::open_in(seat.make_folder(SHARES)?);
+    match open() {
+        Err(Error::KeyLost) => {
+            let _retiring = retire()?;
+            let aside = seat.path().join(seat.set_aside(SHARES)?);
+            tracing::error!(aside = %aside.display(), "both copies of a store's key are lost; the seat starts empty");
+            open()
+        }
+        opened => opened,
     }
 }
 
@@ -208,12 +311,13 @@ pub async fn watch(folder: Folder) -> Result<(), NodeError> {
     loop {
         let folder = folder.clone();
         let look = move || match folder.missing_part() {
+            Ok(None) if folder.is_in_spare() && !spare::is_data_empty(folder.dir()?)? => Ok(Some(DATA.into())),
             Ok(None) => folder.list_new_parts().map(|()| None),
             missing => missing,
         };
         // A call that fails shows nothing.
         if let Ok(Some(part)) = blocking(look).await {
-            tracing::warn!(part, "a part of `data` was emptied, moved, deleted, unmounted or mounted over");
+            tracing::warn!(part, "a part of `data` was emptied, filled, moved, deleted, unmounted or mounted over");
             return Err(NodeError::Moved);
         }
         sleep(LOOK).await;

@@ -9,7 +9,10 @@ use crate::folder::TERMS;
 
 /// Parts are named by their paths in the node's folder, and this is the one that has the others.
 pub(super) const DATA: &str = "data";
-const LOG: &str = "log";
+pub(super) const LOG: &str = "log";
+/// A new file system has this folder.
+pub(super) const LOST_AND_FOUND: &str = "lost+found";
+const KEYS: [&str; 2] = ["key", "key2"];
 /// The folder in `data` that has one for each seat.
 pub const SEATS: &str = "seats";
 /// The folder in `data` that has the archive's fragments.
@@ -45,7 +48,7 @@ impl Sign {
     fn is(self, file: &str) -> bool {
         match self {
             Self::Mark | Self::MendedMark => is_mark(file),
-            Self::Key => ["key", "key2"].contains(&file),
+            Self::Key => KEYS.contains(&file),
             Self::None => false,
         }
     }
@@ -85,6 +88,20 @@ impl Part {
     pub fn has_lost_its_sign(&self) -> Result<bool, FileError> {
         self.shown_by.as_ref().map_or(Ok(false), |file| Ok(!self.dir.has(file)?))
     }
+}
+
+/// Whether a file is a store's key, or a share of the council's.
+pub(super) fn is_secret(file: &str) -> bool {
+    KEYS.contains(&file) || ledgerline_council::is_share(file)
+}
+
+pub(super) fn is_blank(dir: &Dir) -> Result<bool, FileError> {
+    Ok(dir.list()?.iter().all(|it| it.name == LOST_AND_FOUND))
+}
+
+/// Whether a part has nothing but other parts.
+pub(super) fn is_container(name: &str) -> bool {
+    Sign::of(name) == Some(Sign::None)
 }
 
 /// Whether a part is one of those in `data` itself, which a node never deletes.

@@ -1,3 +1,6 @@
+#[cfg(target_os = "linux")]
+mod second_folders;
+
 use std::fs;
 use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
@@ -95,6 +98,11 @@ impl Machine {
         self.awaited().is_some()
     }
 
+    /// It waits, or else runs in its spare folder.
+    fn keeps_out(&self) -> bool {
+        matches!(examine(&self.folder(), &[]).unwrap(), Storage::Lacking(_) | Storage::Emptied(_))
+    }
+
     /// Moves some things out of `data`, and returns what puts them back.
     fn take(&self, paths: &[PathBuf]) -> impl FnOnce() + use<> {
         let disk = tempfile::tempdir_in(self.0.path()).unwrap();
@@ -160,7 +168,8 @@ async fn a_part_that_is_gone_or_is_only_an_empty_folder_is_waited_for() {
         let put_back = machine.take(std::slice::from_ref(&part));
         assert!(running.check_storage().is_err() && machine.waits() != name.is_empty(), "{name}");
         fs::create_dir(&part).unwrap();
-        assert!(running.check_storage().is_err() && machine.waits(), "a mount point at {name}");
+        assert!(running.check_storage().is_err() && machine.keeps_out(), "a mount point at {name}");
+        assert_eq!(machine.waits(), !name.is_empty());
         put_back();
     }
 }
@@ -331,6 +340,8 @@ async fn a_node_begins_afresh_on_a_new_disk_and_not_on_one_that_was_emptied_or_i
     let unmount = || run("umount", &["-l"], &[&data]);
     mount();
     assert!(running.check_storage().is_err());
+    let hidden = running.displaced();
+    assert!(hidden[0].1.has(FILES[3]).unwrap(), "its handle does not lead under the mount");
     fs::create_dir(machine.data("lost+found")).unwrap();
     let running = machine.start().await;
     machine.fill();
@@ -338,7 +349,7 @@ async fn a_node_begins_afresh_on_a_new_disk_and_not_on_one_that_was_emptied_or_i
     for path in entries(&data).iter().filter(|it| !it.ends_with("lost+found")) {
         run("rm", &["-r"], &[path]);
     }
-    assert!(machine.waits(), "the disk that was emptied");
+    assert!(machine.keeps_out(), "the disk that was emptied");
     unmount();
     assert!(machine.waits(), "the copy under the mount point");
     // A kernel dates files by ticks.
@@ -350,7 +361,18 @@ async fn a_node_begins_afresh_on_a_new_disk_and_not_on_one_that_was_emptied_or_i
     unmount();
 }
 
-/// Has every call fail from some point on, as if the process had died there.
+/// Has every call fail from some point on, as if the process had died there. The function says whether that is still to come.
+fn crash_after(folder: &Path, last: usize) -> (faults::Injected, impl Fn() -> bool + use<>) {
+    let calls = Arc::new(AtomicUsize::new(0));
+    let counted = calls.clone();
+    let crash = faults::inject(folder, move |call, _| {
+        let counts = !matches!(call, faults::Call::Read | faults::Call::Open);
+        let made = counted.fetch_add(counts.into(), Ordering::SeqCst) + usize::from(counts);
+        if made > last { Err(std::io::Error::other("crash")) } else { Ok(()) }
+    });
+    (crash, move || calls.load(Ordering::SeqCst) <= last)
+}
+
 #[tokio::test]
 async fn no_crash_while_a_node_begins_migrates_lists_or_erases_leaves_it_waiting() {
     for is_earlier in [false, true] {
@@ -359,14 +381,7 @@ async fn no_crash_while_a_node_begins_migrates_lists_or_erases_leaves_it_waiting
             if !is_earlier {
                 fs::remove_dir_all(machine.data("")).unwrap();
             }
-            let (folder, calls) = (machine.folder(), Arc::new(AtomicUsize::new(0)));
-            let is_alive = || calls.load(Ordering::SeqCst) <= last;
-            let counted = calls.clone();
-            let crash = faults::inject(machine.0.path(), move |call, _| {
-                let counts = !matches!(call, faults::Call::Read | faults::Call::Open);
-                let made = counted.fetch_add(counts.into(), Ordering::SeqCst) + usize::from(counts);
-                if made > last { Err(std::io::Error::other("crash")) } else { Ok(()) }
-            });
+            let (folder, (crash, is_alive)) = (machine.folder(), crash_after(machine.0.path(), last));
             if await_data(&folder).await.is_ok() && is_alive() {
                 fs::create_dir_all(machine.data(SEAT)).unwrap();
                 _ = folder.list_new_parts();
@@ -453,21 +468,12 @@ async fn a_full_disk_of_an_earlier_release_still_serves_and_erases() {
 mod open_bugs {
     use super::*;
 
-    /// P50. It looks just like a folder whose disk is late.
+    /// P50. It looks just like a part that is on its way to another disk, and whose files may come back over new ones.
     #[tokio::test]
     #[should_panic(expected = "it waits for a person")]
-    async fn a_node_whose_data_was_emptied_starts_by_itself() {
+    async fn a_node_whose_data_has_lost_a_part_starts_by_itself() {
         let (machine, _) = Machine::running().await;
-        fs::remove_dir_all(machine.data("")).and_then(|()| fs::create_dir(machine.data(""))).unwrap();
-        assert!(timeout(LOOK * 35, await_data(&machine.folder())).await.is_ok(), "it waits for a person");
-    }
-
-    /// OP27. It looks just like a deletion, after which a node must start by itself.
-    #[tokio::test]
-    #[should_panic(expected = "it starts afresh")]
-    async fn a_node_whose_data_was_moved_away_whole_waits_for_its_disk() {
-        let (machine, _) = Machine::running().await;
-        let _put_back = machine.take(&[machine.data("")]);
-        assert!(machine.waits(), "it starts afresh");
+        fs::remove_dir_all(machine.data("seats")).unwrap();
+        assert!(!machine.waits(), "it waits for a person");
     }
 }

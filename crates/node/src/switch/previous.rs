@@ -7,6 +7,7 @@ use std::io;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
 
+use futures::future::Either;
 use ledgerline_client::files::{self, FileError};
 use ledgerline_client::{Follower, now_ms};
 use ledgerline_committee::SigningKey;
@@ -96,7 +97,11 @@ async fn supervise(folder: &Folder, mut command: tokio::process::Command) -> io:
         use rustix::process::{Signal, set_parent_process_death_signal};
         command.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::KILL))?));
     }
-    let moved = storage::watch(folder.clone());
+    let moved = match folder.rules().is_ok_and(storage::keeps_manifest) {
+        // Its erasures would look like moves from here.
+        true => Either::Left(std::future::pending()),
+        false => Either::Right(storage::watch(folder.clone())),
+    };
     let mut child = command.env(PARENT, Rules::current().to_string()).kill_on_drop(true).spawn()?;
     tracing::info!("the previous release runs this node until the switch");
     let is_due = tokio::select! {

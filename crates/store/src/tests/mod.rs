@@ -1,5 +1,6 @@
 //! The store on real folders, and on a disk that fails.
 
+mod absorbing;
 mod crashes;
 mod failures;
 mod faulty_disk;

@@ -270,3 +270,33 @@ fn the_doctor_judges_data_before_it_would_hand_over_to_the_previous_program() {
     let said = String::from_utf8(doctor.stdout).unwrap();
     assert!(doctor.status.code() == Some(3) && said.starts_with("PROBLEM disk"), "{said}");
 }
+
+#[test]
+fn a_previous_program_that_keeps_the_manifest_is_left_to_erase_its_seats() {
+    let old = Recorded::unpack_under(Rules(4), "study").reserved();
+    let all = folders(old.network.dir()).unwrap();
+    let node = all.iter().find(|it| !names_in(&it.data().join("seats")).is_empty()).unwrap();
+    let supervisor = Supervisor::start(&old, Rules(4), node);
+    supervisor.awaits("the stand-in runs");
+    let seat = format!("seats/{}", names_in(&node.data().join("seats"))[0]);
+    node.erase_part(&seat, || fs::remove_dir_all(node.data().join(&seat))).unwrap();
+    let manifest = fs::read(node.data().join("manifest")).unwrap();
+    // It would look each second.
+    std::thread::sleep(Duration::from_secs(3));
+    assert_eq!(fs::read_to_string(&supervisor.log).unwrap().matches("the stand-in runs").count(), 1);
+    assert!(fs::read(node.data().join("manifest")).unwrap() == manifest);
+}
+
+#[test]
+fn councillors_whose_unmarked_data_was_swapped_before_this_program_came_do_not_start() {
+    for old in [Recorded::unpack("job"), Recorded::unpack_under(Rules(2), "verdict")].map(Recorded::reserved) {
+        let (all, between) = (folders(old.network.dir()).unwrap(), old.path("between"));
+        for (from, to) in [(all[0].data(), between.clone()), (all[2].data(), all[0].data()), (between, all[2].data())] {
+            fs::rename(from, to).unwrap();
+        }
+        for node in [&all[0], &all[2]] {
+            old.network.run(&["node", "accept-data", node.path().to_str().unwrap()]).fails(2, "it is another node's");
+            old.network.run(&["node", "run", node.path().to_str().unwrap()]).fails(1, "it is another node's");
+        }
+    }
+}

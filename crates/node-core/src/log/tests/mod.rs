@@ -1,6 +1,7 @@
 //! What the log's files come through.
 
 mod books;
+mod merges;
 pub mod starts;
 
 use std::fs;

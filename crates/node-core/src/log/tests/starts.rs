@@ -25,8 +25,8 @@ use crate::log::decrees::{bind, read_pledges};
 use crate::log::frames::Frames;
 use crate::log::{Log, copies};
 
-const SNAPSHOT: u64 = 2;
-const TIP: u64 = 6;
+pub const SNAPSHOT: u64 = 2;
+pub const TIP: u64 = 6;
 const VOUCHED: [&str; 2] = ["vouched", "vouched.copy"];
 const BLOCKS: [&str; 2] = ["blocks", "blocks.copy"];
 
@@ -39,14 +39,14 @@ pub fn network(notary: &Notary) -> Arc<Network> {
 }
 
 /// The folder of a stopped node that has a snapshot, and some blocks after it.
-struct Stopped {
+pub struct Stopped {
     scratch: TempDir,
-    notary: Notary,
+    pub notary: Notary,
     blocks: Vec<CertifiedBlock>,
 }
 
 impl Stopped {
-    fn new() -> Self {
+    pub fn new() -> Self {
         let (notary, mut parent) = (Notary::fresh(), Digest::default());
         let network = network(&notary);
         let group = SigningKey::new(&Seed([9; 32]));
@@ -65,28 +65,28 @@ impl Stopped {
         node
     }
 
-    fn folder(&self) -> Folder {
+    pub fn folder(&self) -> Folder {
         Folder::new(self.scratch.path().into())
     }
 
-    fn file(&self, name: &str) -> PathBuf {
+    pub fn file(&self, name: &str) -> PathBuf {
         self.scratch.path().join("data/log").join(name)
     }
 
-    fn start(&self) -> Result<(Log, Replica)> {
+    pub fn start(&self) -> Result<(Log, Replica)> {
         let replica = Replica::new(network(&self.notary));
         Ok((Log::open(&self.folder(), key(0), &replica)?, replica))
     }
 
-    fn height(&self) -> u64 {
+    pub fn height(&self) -> u64 {
         self.start().unwrap().1.current().tip.height
     }
 
-    fn update(&self, heights: RangeInclusive<u64>) -> Update {
+    pub fn update(&self, heights: RangeInclusive<u64>) -> Update {
         Update { blocks: heights.map(|height| self.blocks[height as usize - 1].clone()).collect(), ..Update::default() }
     }
 
-    fn snapshot(&self, height: u64) -> CertifiedSnapshot {
+    pub fn snapshot(&self, height: u64) -> CertifiedSnapshot {
         let replica = Replica::new(network(&self.notary));
         replica.take(self.update(1..=height)).unwrap();
         self.endorse(replica.current().encode())
@@ -390,6 +390,8 @@ fn a_node_that_finds_no_word_of_what_it_has_vouched_for_takes_that_to_be_all_it_
     VOUCHED.into_iter().for_each(|name| fs::remove_file(node.file(name)).unwrap());
     node.start().unwrap();
     BLOCKS.into_iter().for_each(|name| edit(&node.file(name), Vec::clear));
+    // It doubts that too, until it has a new block.
+    fs::remove_file(node.file("doubt")).unwrap();
     let ((log, replica), mut decree) = (node.start().unwrap(), node.decree());
     (decree.from, decree.restart.position) = (node.snapshot(TIP - 1).checkpoint(), Position(TIP - 1));
     assert!(bind(&log, &replica, decree).is_none() && bind(&log, &replica, node.decree()).is_some());
@@ -397,11 +399,16 @@ fn a_node_that_finds_no_word_of_what_it_has_vouched_for_takes_that_to_be_all_it_
 
 #[tokio::test]
 async fn a_node_that_has_lost_its_last_block_and_its_mark_pledges_itself_to_nothing_until_it_has_a_new_block() {
-    for (number, harm) in HARMS_TO_THE_END.into_iter().enumerate() {
+    let cut_the_last_of_four: fn(&mut Vec<u8>) = |bytes| bytes.truncate(bytes.len() / 4 * 3);
+    let with_snapshot = HARMS_TO_THE_END.into_iter().chain([cut_the_last_of_four]).map(|harm| (harm, true));
+    for (number, (harm, has_snapshot)) in with_snapshot.chain([(Vec::clear as _, false)]).enumerate() {
         let node = Stopped::new();
         let (log, replica) = node.start().unwrap();
         assert!(log.can_vouch_for(&replica.current().state).await);
         BLOCKS.into_iter().for_each(|name| edit(&node.file(name), harm));
+        if !has_snapshot {
+            copies::remove(&log.dir, "snapshot").unwrap();
+        }
         VOUCHED.into_iter().for_each(|name| edit(&node.file(name), Vec::clear));
         let mut dropping = node.decree();
         (dropping.from, dropping.restart.position) = (node.snapshot(TIP - 1).checkpoint(), Position(TIP - 1));
@@ -495,17 +502,25 @@ fn a_node_helps_no_decree_to_drop_blocks_that_it_has_acted_on_though_its_full_di
     assert!(bind(&log, &replica, decree).is_none() && bind(&log, &replica, node.decree()).is_some());
 }
 
-mod open_bugs {
-    use super::*;
+#[test]
+fn empty_blocks_count_as_synced_only_once_they_are_or_right_after_a_jump() {
+    let node = Stopped::new();
+    let empty_after = |last: Header| {
+        let (height, entries) = (last.height + 1, Header::commit(&[]));
+        let header = Header { height, round: height, parent: last.digest(), time_ms: height, entries, ..last };
+        Update { blocks: vec![node.notary.certify(Block { header, entries: Vec::new() })], ..Update::default() }
+    };
+    let synced = |log: &Log| log.last_synced_block().map(|it| it.block.header.height);
+    let (empty, (log, replica)) = (empty_after(node.blocks.last().unwrap().block.header), node.start().unwrap());
+    log.take(&replica, empty.clone()).unwrap();
+    assert_eq!((replica.current().tip.height, synced(&log)), (TIP + 1, Some(TIP)));
+    log.save_snapshot().unwrap();
+    assert_eq!(synced(&log), Some(TIP + 1));
 
-    /// C27. Its blocks look whole, so nothing tells its disk from one that has lost only the mark.
-    #[tokio::test]
-    #[should_panic(expected = "it helps to drop a block that it had")]
-    async fn a_node_pledges_itself_to_no_decree_that_drops_a_block_that_was_cut_off_cleanly_if_its_mark_is_lost_too() {
-        let cut_the_last_of_four = |bytes: &mut Vec<u8>| bytes.truncate(bytes.len() / 4 * 3);
-        let drops = drops_its_last_block(true, &[BLOCKS, VOUCHED].concat(), cut_the_last_of_four).await;
-        assert!(!drops, "it helps to drop a block that it had");
-    }
+    fs::remove_dir_all(node.file("")).unwrap();
+    let (log, replica) = node.start().unwrap();
+    log.take(&replica, Update { snapshot: Some(node.snapshot(TIP)), ..empty }).unwrap();
+    assert_eq!(synced(&log), Some(TIP + 1));
 }
 
 /// The node has a book with one record, which it cannot get at. It gets a second from a block.

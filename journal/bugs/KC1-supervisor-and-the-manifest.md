@@ -1,0 +1,13 @@
+# KC1. Before the switch, every Release restarted the fourth release's program
+
+**Status:** fixed
+
+**Found by.** A test of upgrades.
+
+**How it showed.** On a network of rules 4, with the new program installed and supervising, all members were killed and started again within one second, at each Release and each term.
+
+**Cause.** The supervisor held every part that the child's manifest listed, and took the child's own erasures for moves. Both also rewrote the manifest each second. OP27's entry had said that a later release must leave it to the child.
+
+**Fix.** From rules 4 on the supervisor does not watch `data`, since the child does, and seats and terms are listed whichever program runs.
+
+**Test.** `a_previous_program_that_keeps_the_manifest_is_left_to_erase_its_seats` in `network/upgrades/previous.rs`.

@@ -1,0 +1,21 @@
+# OP27b. A mount hid what a node had signed for in a copied or moved `data`
+
+**Status:** fixed
+
+**Found by.** The fix of [OP27](OP27-whole-storage.md), which left it.
+
+**How it showed.** Every node's `data` is copied, ten more trips are saved, and the copies are mounted in its place. The nodes restart on old disks, all alike, and the trips are gone.
+Or two members of four move `data` away whole, start afresh, sign while a third is down, and then mount what they had moved.
+
+**Cause.** A copy leaves no trace, and a move looks like a deletion, after which a node must start. The earlier fix looked only for ways to see them coming.
+
+**Fix.** They need not be seen coming, since [the mount can be seen](../second-folder.md). A running node merges the covered folder into the disk. A stopped one finds that the new disk is behind, and waits until it has been unmounted, or accepted.
+That covers a move beside a damaged manifest, a mount over one part, and a blank disk or an empty bind.
+
+**What is not a mount.** Whoever deletes or overwrites a stopped node's files, or swaps its folder for a copy on the same disk, has given it an old or empty disk. That must start by itself (P94). A folder that was swapped out can be merged from `spare/data`.
+Until the switch an earlier program signs, and counts no pulse.
+
+**Tests.** `network/moving.rs` has both cases above. `node-core/src/storage/tests/second_folders.rs` has each part, running and stopped, and a crash at each call of a merge. `log/tests/merges.rs` and `store/src/tests/absorbing.rs` have the log and the store.
+The expected failure had the node wait after a move, which nothing can tell from a deletion if it goes to another disk. The second network test takes its place.
+
+**Cost.** Each signature for shares, and each rise of `vouched`, overwrites 40 bytes in about six files, unsynced. A merge reads back the disk's shares before the node starts. A stopped node no longer starts by itself on a stale copy, or a first blank disk, that is mounted over its `data`.
