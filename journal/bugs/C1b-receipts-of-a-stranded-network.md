@@ -37,3 +37,24 @@ No fix was found. These were thought through, and none was built.
 | Take such a committee back as an heir after any decree, and append its batches | The log would trust the old council's key for ever ([K46](K46-old-councils-forge.md)). Versions in between would still lack the trips, and drivers who had sent them again would count twice. |
 | A decree needs pledges from most of the roster too | All who saw the draw may be a minority, and P49 promises a decree with the committees alone. |
 | A driver's client sends again whatever a decree has dropped | It mends only for drivers who come back with their files, who can already do so. |
+
+## Witnesses who are asked, and the sound rule tried
+
+**Crashes alone could still do it.** "Present" was the log's word, which a member earns by answering the registration, *before* the draw. Two members die, the other two answer and then die too, and the new committee sat on nobody's disk.
+It now asks, and needs t+1 members of one sitting committee to vouch for the draw. It does without only once no trip is with sitting committees alone: there are none, or they have been sent on, which takes t+1 who have seen the draw.
+`nor_does_one_whose_predecessors_died_between_their_answers_and_the_draw` in `network/decrees.rs` shows it. It costs such a Seat one more round of calls.
+
+**The first idea above was then tried,** as far as its waiting goes: no Seat without 2t+1 witnesses. The simulator's `rescue`, in which the only committee loses t+1 members, gave this at seed 0.
+
+| | Rescue | Seat and Release |
+| --- | --- | --- |
+| t+1 witnesses | 5.4 s | 0.3 s later |
+| 2t+1, or the groups | 5.3 s | not in 600 s, and the run fails |
+
+So the objection was wrong: the rescue does not wait for Seat, and no trip is put at risk. What waits is every upload and every job, until a majority of the groups has met and signed, whenever no committee has a quorum. In a network of one partition that is any t+1 deaths.
+The fault tests demand that such a network goes on by itself, and the rule was taken out again. The groups' command was not written.
+
+**Why nothing in between can do.** Take t+1 witnesses, of whom one lies. The other 2t members were only away, and with the liar they are 2t+1 who pledge. If all who saw the draw are silent, the groups hold the same bytes as if there had been no draw, when P49 says that they may go on.
+So one of three must give: going on by itself after t+1 deaths, a decree with t members silent, or this case. And the groups' signature would bring no trip back. It would make the decree wait for that committee, or list the gap.
+
+**What is left.** Some of under 2t+1 witnesses lie or lose their disks. Or no trip was at stake, or their senders could write down nothing of the log. Or the decree does without the only committee that saw the draw.

@@ -643,10 +643,13 @@ async fn nor_does_one_whose_predecessors_died_between_their_answers_and_the_draw
     let idle = Vec::from_iter((4..all.len()).filter(|index| !members.contains(index)));
     // With so many silent, the registration stays open for a grace period.
     network.kill(&[&members[..2], &idle[..3]].concat());
+    // Or they would keep their seats.
+    members[2..].iter().for_each(|&index| all[index].leave().unwrap());
     let last_closed = |now: &Snapshot| ledgerline_ledger::Outage::in_state(&now.state, 0).registration;
     let have_answered = |now: &Arc<Snapshot>| {
-        let answer = |&index: &usize| now.state.roster().node(&all[index].id().unwrap()).unwrap().contact.registration;
-        members[2..].iter().all(|it| answer(it) > last_closed(now)).then(|| now.state.registration())
+        let contact = |&index: &usize| now.state.roster().node(&all[index].id().unwrap()).unwrap().contact;
+        let has_answered = |it| contact(it).leaving && contact(it).registration > last_closed(now);
+        members[2..].iter().all(has_answered).then(|| now.state.registration())
     };
     let registration = in_time("the others answer", client.replica().until(have_answered)).await;
     network.kill(&members[2..]);

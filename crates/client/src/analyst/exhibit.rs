@@ -195,7 +195,7 @@ impl Client {
             return Some(Err(Refused::Stands));
         }
         let bytes = self.proof_of_outcome(job).await?;
-        let listed = self.jobs(1, |listed| listed.id == job).await.pop()?;
+        let listed = self.job(job).await?;
         let refusal = self.refusal(&listed, None).await.filter(|why| !matches!(why, Refused::InPart(_)));
         Some(refusal.map_or(Ok(bytes), Err))
     }
