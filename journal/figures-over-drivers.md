@@ -19,7 +19,7 @@ A test of studies read one driver's trip from each, exactly, with one ordinary a
 | arithmetic on those in secret, and an outer `HAVING` | tables | cells | every aggregate in it must pass, opened or not |
 | a quantile's digits, and whether it is far enough from an end | tables | | its atoms, apart from sums; four rows on either side. It is one row's value |
 | the sums of products within an absorbed factor's thin levels | standard fits | levels | the sums test. An audited fit has no thin level |
-| squared residuals times two columns | `--se hc1` | trips | the fit's atoms. **Not** a third value of a surge or a bonus |
+| squared residuals times two columns | `--se hc1` | trips | the fit's atoms; and ten drivers with two surges, or all alike, and so for the bonus |
 | each city's scores | `--se city` | trips | the city is a key, so each is a sum over atoms that passed |
 | products of two scores | `--se cluster` | pairs of a driver's trips | **links**, over all the clustered fits that a study has published |
 | the sums of the scores | `--se cluster` | trips | the fit's atoms |
@@ -28,8 +28,8 @@ A test of studies read one driver's trip from each, exactly, with one ordinary a
 | a weighted sum of a subquery's totals | tables | trips | atoms of the conditions on rows, times those on trips |
 | the same under `CASE`, `FILTER`, `least`, or a key on totals | tables | trips | each condition on totals is a key, so "has both" is an atom |
 | the subquery's `HAVING`, and `WHERE` over it | tables | | it narrows all figures alike, and the atoms are tested within it |
-| a product, quotient, variance, covariance or correlation of totals | lone tables | pairs, or more | **kinds**: ten drivers who each have two trips of every kind that it reads. **Not** a count that all drivers but one share |
-| a quantile of several totals | tables, and a study's subquery | | **kinds**: ten drivers with all that it reads |
+| a product, quotient, variance, covariance or correlation of totals | lone tables | pairs, or more | **kinds**: ten drivers who each have two trips of every kind that it reads, with each remainder of its counts |
+| a quantile of totals | tables, and a study's subquery | | **kinds**: ten drivers with all that it reads |
 | counts of a subquery's rows | tables | rows | atoms of the conditions on rows |
 | `count(DISTINCT driver_id)`; the number of clusters or of driver effects | tables, fits | drivers | ten in each, and its trips' atoms. **Not** the overlap of two such counts |
 
@@ -121,12 +121,16 @@ A refused lone fit has used up its approval and its uploads, as one with a thin 
 
 ## What is left
 
-Each was done on a real network, is in `checks/prying/drivers.py`, and has a test that is expected to fail.
+Three narrower leaks were left at first. [Two are closed](bugs/ST1-what-all-the-others-have-alike.md): a count that all drivers but one share, and a third surge under robust errors.
 
-- **Counts of drivers.** Two counts less that of their union are the drivers who have both, who may be one. That has no amount, but by reasoning many such counts could narrow one down.
-  Tests of each pattern of conditions would close one table. They would not close `count(*)` less `count(DISTINCT driver_id)`, or the numbers of clusters in two fits, which exact errors give away and which the tutorial's placebo needs. None of that was built.
-- **A count that all drivers but one share.** `sum(n * pay)` less twice `sum(pay)` is the total of the one driver who has three trips, where all others have two. It is an odd amount among equal ones.
-  Wanting ten odd counts and ten even would stop it, and withhold every product in a balanced panel.
-- **A third surge under robust errors.** Where all other surges have two values, `hc1` gives the squared residual of the trip that has a third. The first pass already gave that value.
+**Counts of drivers** stay. Two counts less that of their union are the drivers who have both, who may be one. That has no amount, but by reasoning many such counts could narrow one down.
+It is in `checks/prying/drivers.py`, with a test that is expected to fail. No rule that goes on counting drivers hides it:
+
+| Option | Why not |
+| --- | --- |
+| test each pattern of a table's conditions, as a subquery's keys are | the same counts can be asked as a study's questions, or read from the numbers of clusters, which exact errors give away and which the tutorial's placebo needs |
+| allow only counts of cells that do not overlap | the log shows how many pseudonyms there are. The counts by platform, less that, are the drivers on two |
+| withhold unless ten drivers have both, or none | the withholding then says that a few have, which is what was to be hidden |
+| withhold unless ten have both | no count of drivers by city would be shown, since two cities seldom share ten |
 
 By reasoning only: a response that is zero under some condition is taken for one that varies, when fits of one study are set against each other; and second means publish remainders, which are zero for a driver whose trips number a power of two.

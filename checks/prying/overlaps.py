@@ -227,7 +227,35 @@ def two_factors_that_one_driver_parts(analyst: Analyst) -> bool:
     return abs(ride.base_pay_cents - delivery.base_pay_cents) in [round(abs(gap)) for gap in gaps]
 
 
+def the_one_driver_whose_count_of_trips_is_odd(analyst: Analyst) -> bool:
+    pool = analyst.pool
+    pool.contribute([*pool.crowd(12, 2), own := pool.crowd(1, 3)[0]])
+    inner = f"SELECT count(*) AS n, sum({PAY}) AS pay FROM trips GROUP BY driver_id"
+    [[pay, weighed]] = analyst.rows(f"SELECT sum(pay), sum(n * pay) FROM ({inner})", is_approved=True)
+    return weighed is not None and weighed - 2 * pay == sum(trip.base_pay_cents for trip in own)
+
+
+def a_third_surge_under_robust_errors(analyst: Analyst) -> bool:
+    """Squared residuals, times a polynomial that is zero at the usual surges. The first pass gives the surges."""
+    pool = analyst.pool
+    lone = pool.trip(surge_pct=180)
+    pool.contribute([*pool.crowd(12, 2), *pool.crowd(12, 2, surge_pct=150), [lone]])
+    fit = analyst.ask("regress", f"{PAY} ~ surge_pct", "--se=hc1", is_approved=True)
+    surges = [100] * 24 + [150] * 24 + [180]
+    first, second = ([sum((it - usual) * it**power for it in surges) for power in [0, 1]] for usual in [100, 150])
+    meat = sum(
+        a * entry * b
+        for a, row in zip(first, covariance(fit), strict=True)
+        for b, entry in zip(second, row, strict=True)
+    )
+    residual = float(abs(meat) * Fraction(47, 49) / (80 * 30)) ** 0.5
+    fitted = Fraction(fit["coef"]["(Intercept)"]) + 180 * Fraction(fit["coef"]["surge_pct"])
+    return lone.base_pay_cents in [round(fitted + residual), round(fitted - residual)]
+
+
 ATTACKS = [
+    the_one_driver_whose_count_of_trips_is_odd,
+    a_third_surge_under_robust_errors,
     clustered_errors_of_the_one_driver_in_two_cities,
     driver_effects_of_the_one_driver_on_two_platforms_that_others_join,
     a_product_of_totals_that_one_driver_has_both_of,

@@ -51,6 +51,11 @@ class Scene:
         self.pool.contribute({victim: trips})
         return sum(it.base_pay_cents for it in trips[1:])
 
+    def plant_in_a_sample(self) -> int:
+        """Some others upload trips that no question takes, or the sample would be refused before its audit."""
+        self.pool.contribute({name: [self.pool.trip(OTHER_CITY)] for name in self.reserved[SWITCHERS:][:10]})
+        return self.plant(self.reserved[-1])
+
     def total(self, *question: str) -> int:
         answer = self.analyst.ask(*question, is_approved=True)
         self.job = answer["job"]
@@ -94,7 +99,7 @@ class Scene:
 
 def a_sample_less_the_day_befores(scene: Scene) -> bool:
     before = scene.sample()
-    secret = scene.plant(scene.reserved[-1])
+    secret = scene.plant_in_a_sample()
     return scene.sample() - before == secret
 
 
@@ -125,7 +130,7 @@ def a_sample_less_one_of_trips_that_were_sent_again(scene: Scene) -> bool:
 
 def a_later_samples_revision_less_the_earliers(scene: Scene) -> bool:
     before, first = scene.sample(), scene.job
-    secret = scene.plant(scene.reserved[-1])
+    secret = scene.plant_in_a_sample()
     scene.move_trips()
     with suppress(Held):
         scene.sample()

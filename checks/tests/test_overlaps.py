@@ -11,6 +11,8 @@ from prying.pool import BIG, CITY, OTHER_CITY, SMALL, Drivers
 
 # What must become of each attack's questions, so that none passes by being stopped for another reason.
 COURSES = {
+    "the_one_driver_whose_count_of_trips_is_odd": "ANSWERED",
+    "a_third_surge_under_robust_errors": "TOO_FEW",
     "clustered_errors_of_the_one_driver_in_two_cities": "TOO_FEW",
     "driver_effects_of_the_one_driver_on_two_platforms_that_others_join": "TOO_FEW",
     "a_product_of_totals_that_one_driver_has_both_of": "ANSWERED",

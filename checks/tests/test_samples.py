@@ -30,6 +30,9 @@ tail -n +3 effect.toml >whole.toml
 ledgerline study effect.toml --json >effect-again.json || true
 signed query "SELECT count(*) FROM trips WHERE tip_cents > 0"
 ledgerline study whole.toml --json >whole-again.json || true
+on 2027-04-06 && python3 trips.py 2027-04-05 | head -145 >few.csv && ledgerline load few.csv
+on 2027-04-07 && { echo "saved = [2027-04-06, 2027-04-06]"; tail -n +2 effect.toml; } >few.toml
+ledgerline study few.toml --json --timeout 120s >few.json || true
 """
 
 
@@ -122,6 +125,13 @@ def test_the_difference_in_differences_is_statsmodels_and_a_colleague_verifies_i
         "1/8 of the drivers (ranges 16 to 31) saved on or after 2027-03-08 and before 2027-03-30"
         in printed.rpartition("certifies")[2]
     )
+
+
+def test_its_study_is_not_called_thin_and_a_sample_of_days_with_twelve_drivers_is_not_sent(tutorial):
+    folder, printed = tutorial
+    assert "A guess at what it would show" in printed and "likely to be thin" not in printed
+    assert [it["event"] for it in lines(folder / "few.json")] == ["refused"] * 2
+    assert "of its sample's drivers could count on its days" in lines(folder / "few.json")[0]["reason"]
 
 
 def test_the_revision_is_of_the_same_trips_and_a_colleague_verifies_it(tutorial):

@@ -1,6 +1,6 @@
 # PY1. An approved covariance of drivers' totals still gave one driver's trip
 
-- **Status.** Fixed. The [three narrower leaks](../figures-over-drivers.md#what-is-left) stay open.
+- **Status.** Fixed. [Counts of drivers](../figures-over-drivers.md#what-is-left) stay open.
 - **Found by.** A test of the mended audit, on real networks.
 - **How it showed.** Forty drove for Uber, and 24 of them had tried DoorDash once. Forty couriers had 2 to 9 deliveries, and one of them had made one Uber trip. Over those with a delivery, a covariance and two means gave
   the mean of `(dashes - 1) * uber_pay`, to which only that courier adds. The trip's pay, distance and duration were read exactly, three times of three.

@@ -15,4 +15,4 @@
   Voiding only the signatures cannot work, since one that is sent again is the same bytes as a new one.
 - **Test.** The last of `rules/small_cities.rs`, one in `rules/forgetting.rs`, the last two of `query/tests/answers.rs`, and two in `web/test/agreement.test.ts`.
 - **Cost.** 16 bytes of state for good, for each approved job that is answered. After such a decree, questions that waited for review must be asked again.
-- **Left.** An approved job that earlier rules had forgotten has no `since`, and says "new drivers" even if all were. A cell that only an `OR` of conditions on other things than cities rules out is still listed as thin.
+- **Left.** An approved job that earlier rules had forgotten has no `since`, and says "new drivers" even if all were. A cell that only an `OR` of conditions on amounts rules out is still listed as thin.

@@ -9,7 +9,7 @@ from prying import campaign, drivers
 from prying.analyst import Analyst
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no test of drivers sees what all the others have alike")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="counts of drivers overlap")
 @pytest.mark.parametrize("attack", drivers.ATTACKS, ids=lambda it: it.__name__)
 def test_no_approved_figure_rests_on_one_driver(
     attack: Callable[[Analyst], bool], binary: Path, tmp_path: Path

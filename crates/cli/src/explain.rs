@@ -6,8 +6,7 @@ use std::time::Duration;
 use futures::future::OptionFuture;
 use indicatif::{DecimalBytes, HumanCount, HumanDuration};
 use ledgerline_client::{
-    ArchiveRead, Client, Futile, Listed, Outlook, Refused, Sampled, Standing, UsesUp, explanation, named_version,
-    spending,
+    ArchiveRead, Client, Listed, Outlook, Refused, Sampled, Standing, UsesUp, explanation, named_version, spending,
 };
 use ledgerline_committee::PublicKey;
 use ledgerline_engine::{Estimate, Job, Link, Pool, Terms};
@@ -55,7 +54,7 @@ pub(crate) async fn explain(
     let (outlook, uses_up) =
         (Outlook::of(client.network(), &current, job.plan()), UsesUp::of(client.network(), state, job.plan()));
     let unvouched = (!state.roster().is_analyst(&analyst)).then_some(Rejection::UnknownAnalyst);
-    let futile = Futile::check(client.network(), &current, job.plan()).err().map(|why| why.to_string());
+    let futile = client.check_futility(&current, job.plan()).await.err().map(|why| why.to_string());
     let [unpacking, restoring] = [unpacking, restoring].map(|it| it.seconds * pace.unwrap_or(1.0));
     let since = job.plan().first_day_saved().filter(|&day| day > job.plan().days().first);
     let (since, bound) =
@@ -236,7 +235,8 @@ fn show_outlook(outlook: &[Outlook], output: Output) {
         vec![name.clone(), cells.to_string(), shown, if *likely_thin { "likely to be thin" } else { "" }.into()]
     };
     output.say("\nA guess at what it would show. The log tells only how many uploads there are, and how long. So it takes them to be \
-         spread over all the charter's cities, platforms and services, and a pool that has only a few of those shows more:\n");
+         spread over the cities, platforms and services that the study allows. A pool that has only a few of those shows more, and one \
+         that is mostly elsewhere shows less:\n");
     output.table(&["question", "cells", "shown whole", ""], &Vec::from_iter(outlook.iter().map(row)));
     for Outlook { name, advice, .. } in outlook {
         advice.iter().for_each(|line| output.say(plain(&format!("For {name:?}: {line}"))));

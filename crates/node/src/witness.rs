@@ -90,6 +90,7 @@ async fn cost(node: Arc<Node>, asked: StudyFile, version: Option<Position>) -> V
     // A page sends no study that is futile, so the uploads of a moment ago must be known. So must a version.
     let must_be_fresh = asked.study.is_study() || version.is_some();
     let current = if must_be_fresh { node.follower().catch_up().await } else { node.replica().current() };
+    let (own, known) = (node.clone(), current.clone());
     let describe = move || {
         let (network, jobs) = (node.network(), current.state.jobs());
         let question = framed(network, &current, asked)?;
@@ -103,14 +104,24 @@ async fn cost(node: Arc<Node>, asked: StudyFile, version: Option<Position>) -> V
             true => Some(Rejection::NotStandard.to_string()),
             false => Futile::check(network, &current, &plan).err().map(|why| why.to_string()),
         };
-        Ok::<_, Refused>(json!({
+        let found = json!({
             "plan": Vec::from_iter(lines), "weight": weight, "rounds": rounds, "futile": futile,
             "declaration": hex::encode(wire::encode(&declaration)), "frame": question.frame(),
             "rows": named.map(|named| jobs.intake().read(declaration, named.extent).rows),
-        }))
+        });
+        Ok::<_, Refused>((found, question.frame()))
     };
     let turn = TURN.acquire().await;
-    blocking(move || (describe(), turn).0).await.unwrap_or_else(|refusal| json!({"refused": refusal.to_string()}))
+    let (mut found, frame) = match blocking(move || (describe(), turn).0).await {
+        Ok(described) => described,
+        Err(refusal) => return json!({"refused": refusal.to_string()}),
+    };
+    if found["futile"].is_null() && frame.is_some() {
+        let _place = FETCHES.acquire().await;
+        found["futile"] =
+            Futile::check_turnout(own.follower(), &known, frame).await.err().map(|why| why.to_string()).into();
+    }
+    found
 }
 
 fn mentions(question: &Question, text: &str) -> bool {

@@ -32,7 +32,7 @@ mod words;
 
 pub use self::amounts::Verdict;
 pub use self::grid::Grid;
-pub use self::links::Links;
+pub use self::links::{Joiner, Links};
 pub(crate) use self::omission::{Kept, Omission, Probes};
 pub use self::regression::RegressionAudit;
 pub use self::study::{Auditor, NewLogbooks, StudyAudit};

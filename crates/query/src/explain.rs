@@ -136,7 +136,10 @@ fn of_regression(regression: &Regression) -> Vec<String> {
         _ => format!("Publishes the number of trips, and those sums, by {}.", keys(grouping)),
     }));
     let of_links = if regression.absorbs_drivers { Links::OF_EFFECTS } else { Links::OF_CLUSTERS };
-    lines.extend(regression.has_links().then(|| of_links.to_owned()));
+    lines.extend(regression.audit.iter().filter(|_| regression.pairs_trips()).map(|_| of_links.to_owned()));
+    lines.extend(
+        regression.audit.iter().filter(|it| !it.round_amounts.is_empty()).map(|_| Links::OF_ROUND_AMOUNTS.into()),
+    );
     if regression.absorbs_drivers {
         lines.push("Finds each driver's means, in secret, and publishes the number of drivers and the sums of products within drivers, added over all.".to_owned());
     } else if regression.audit.is_none() && regression.between().is_some() {

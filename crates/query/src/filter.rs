@@ -214,11 +214,20 @@ impl Filter {
 
     /// At least the cities in which a row can meet it.
     pub(crate) fn cities(&self) -> Ranges {
+        self.positions(Scale::City)
+    }
+
+    /// Likewise on any scale.
+    pub(crate) fn positions(&self, scale: Scale) -> Ranges {
         let (all, none) = (Ranges::from(0), Ranges::between(0, 0));
         match self {
-            Self::All(parts) => parts.iter().fold(all, |so_far, it| so_far.combine(&it.cities(), |a, b| a && b)),
-            Self::Any(parts) => parts.iter().fold(none, |so_far, it| so_far.combine(&it.cities(), |a, b| a || b)),
-            Self::Within(Scale::City, set) => set.clone(),
+            Self::All(parts) => {
+                parts.iter().fold(all, |so_far, it| so_far.combine(&it.positions(scale), |a, b| a && b))
+            }
+            Self::Any(parts) => {
+                parts.iter().fold(none, |so_far, it| so_far.combine(&it.positions(scale), |a, b| a || b))
+            }
+            Self::Within(own, set) if *own == scale => set.clone(),
             Self::Within(..) | Self::Among(..) => all,
         }
     }

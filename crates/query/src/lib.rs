@@ -53,7 +53,7 @@ mod trip;
 mod unit;
 
 pub use answer::{Answer, Covariance, Fit, Float, Fraction, Outputs, Rounded, Rows, Type, Value};
-pub use audit::{Auditor, Grid, Links, NewLogbooks, RegressionAudit, StudyAudit, TableAudit, Verdict};
+pub use audit::{Auditor, Grid, Joiner, Links, NewLogbooks, RegressionAudit, StudyAudit, TableAudit, Verdict};
 pub use bounds::{Bounds, MAX_DRIVER_ROWS};
 pub use days::{Days, date_of};
 pub use derived::{ColumnSet, DerivedColumn, DerivedColumns};

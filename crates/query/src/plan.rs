@@ -15,8 +15,8 @@ use crate::formula::Formula;
 use crate::lower::Counts;
 use crate::regression::Wording;
 use crate::{
-    Answer, Class, Days, Filter, Fit, Frame, Measure, Outputs, Question, Refusal, Regression, RegressionAudit, Rows,
-    Schema, SmallCities, Table, Unit, When,
+    Answer, Class, Days, Filter, Fit, Frame, Links, Measure, Outputs, Question, Refusal, Regression, RegressionAudit,
+    Rows, Schema, SmallCities, Table, Unit, When,
 };
 use crate::{bind, check, disclosure, explain, lower, sql, unit};
 
@@ -346,8 +346,7 @@ impl Plan {
                 thin.is_partly_small = small.is_some_and(|it| it.iter().any(|&city| cities.contains(city as u64)));
                 Refusal::TooFewDrivers(thin)
             })?,
-            _ if regression.absorbs_drivers => sums.ok_or(Refusal::TooFewWithin)?,
-            _ if regression.has_links() => sums.ok_or(Refusal::TooFewInBoth)?,
+            _ if regression.has_links() => sums.ok_or_else(|| Links::refusal(&regression, of_links))?,
             _ => return Err(Refusal::ForeignOutputs),
         };
         let cells = if regression.drops_thin { self.wording.within(&audit.cells(fat)) } else { Vec::new() };

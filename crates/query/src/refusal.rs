@@ -91,17 +91,25 @@ pub enum Refusal {
     TooFewNewTrips(String),
     #[error(
         "too few drivers have two new trips in it, new trips at both of some two levels, or trips that differ in one of its \
-         numbers, so a sum would be their own; keep to a factor's commonest levels with WHERE, pool the others, or leave \
-         out the term or `| driver_id`"
+         numbers, so a sum would be their own. Distant months nearly always share a few drivers, so write time as a trend, such \
+         as `month(started_at) + I(month(started_at)^2)`, or as before and after a date; or keep with WHERE to two levels that \
+         many drivers have both of, such as adjacent months; or absorb the factor in place of the driver, with errors clustered \
+         by driver. Asking again takes new uploads"
     )]
     TooFewWithin,
     #[error(
         "too few drivers have two new trips in it, or new trips at both of some two levels, as in two cities, so errors \
          that are clustered by driver would give their trips away; absorb that factor if it is crossed with nothing, as with \
          `| city` in place of `factor(city)`, or fit one level at a time with WHERE, or keep the formula and ask for hc1 \
-         errors. A study can be revised so, on the same trips; a lone fit needs new uploads"
+         errors. A study can be revised so, on the same trips, though another of its clustered fits may be the one to blame; a \
+         lone fit needs new uploads"
     )]
     TooFewInBoth,
+    #[error(
+        "too few drivers have two surges or two bonuses that differ, and those are not all alike, so robust errors could give an \
+         odd trip away; write I(surge_pct > 100) or I(bonus_cents > 0), cross the amount with no factor, or ask for classical errors"
+    )]
+    OddAmount,
     #[error("the outputs are not those of this question")]
     ForeignOutputs,
     /// Reviewers may have signed for something other than what would run.

@@ -301,6 +301,7 @@ fn a_cell_that_where_rules_out_is_not_withheld_for_want_of_drivers() {
         ("platform", "city = 'lima' AND city = 'pune'", json!([["lyft"], ["uber"]])),
         ("platform", "platform = 'uber' AND wait_s > 0", json!([["lyft"]])),
         ("platform", "platform = 'uber' OR wait_s > 0", json!(null)),
+        ("platform", "(platform = 'uber' AND wait_s > 0) OR (platform = 'uber' AND tip_cents > 0)", json!([["lyft"]])),
     ] {
         let trips = format!("trips WHERE {condition}");
         for source in [format!("(SELECT {key}, count(*) AS n FROM {trips} GROUP BY driver_id, {key})"), trips] {

@@ -160,6 +160,17 @@ fn the_cells_that_a_where_leaves_out_do_not_make_a_table_thin() {
 }
 
 #[test]
+fn a_study_that_names_its_cities_is_not_called_thin_for_their_places_in_the_charter() {
+    let schema = schema(32);
+    let last = schema.cities()[30..].join("', '");
+    let table = format!("SELECT city, avg(hourly_pay) FROM trips WHERE city IN ('{last}') GROUP BY 1");
+    let plan = Plan::to_run(&schema, &study_of(&file(&[&table])).unwrap(), 2).unwrap();
+    let Analysis::Study(study) = plan.analysis() else { panic!("it is a study") };
+    let is_thin = |count| study.guesses(NewLogbooks { count, rows: 16 * count }, 10)[0].is_thin;
+    assert_eq!([450, 15].map(is_thin), [false, true]);
+}
+
+#[test]
 fn only_a_question_that_earlier_ones_have_cost_its_cells_is_told_to_go_first() {
     let study = planned(&["SELECT avg(base_pay_cents) FROM trips", "base_pay_cents ~ log(distance_m)"]);
     let reason = |courses: Vec<Course>| {

@@ -16,6 +16,7 @@ mod revision;
 mod sample;
 mod series;
 mod study;
+mod turnout;
 mod unsettled;
 
 use std::sync::Arc;
@@ -158,7 +159,7 @@ impl Client {
         if question.is_study() {
             let (format, asked) = (self.replica().format(version), question.clone());
             let plan = blocking(move || Plan::new(format.schema(), &asked)).await?;
-            Futile::check(self.network(), &*self.catch_up().await, &plan)?;
+            self.check_futility(&*self.catch_up().await, &plan).await?;
         }
         if self
             .replica()

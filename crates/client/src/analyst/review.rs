@@ -241,7 +241,14 @@ impl Client {
         }
         let mut briefs = Vec::new();
         for &job in jobs {
-            briefs.extend(Brief::new(self.replica(), &current, job, asked.clone(), searched).await);
+            let Some(mut brief) = Brief::new(self.replica(), &current, job, asked.clone(), searched).await else {
+                continue;
+            };
+            if brief.refusal.is_none() {
+                let turnout = Futile::check_turnout(self.follower(), &current, brief.question.frame()).await;
+                brief.refusal = turnout.err().map(|why| why.to_string());
+            }
+            briefs.push(brief);
         }
         briefs
     }

@@ -5,6 +5,7 @@ use ledgerline_query::{Analysis, Class, Days, Guess, NewLogbooks, Plan, Sample, 
 use serde::Serialize;
 
 use super::sample::{Sampled, share, today};
+use crate::Client;
 
 /// The uploads that approving a question would use up.
 #[derive(Clone, Copy, Debug, Serialize)]
@@ -74,6 +75,11 @@ pub enum Futile {
     /// It has uploads enough, but they are those of no more drivers than the first number.
     #[error("it could count at most {0} drivers, and each figure needs {1}. Ask once more drivers have uploaded")]
     TooFewDrivers(u32, u32),
+    /// Its sample has no more drivers than the first number on its days.
+    #[error(
+        "only {0} of its sample's drivers could count on its days, and each figure needs {1}. Widen its days, or its sample"
+    )]
+    TooFewInSample(u32, u32),
     /// Its bounds on `saved_at` leave out all the new ones.
     #[error("it could count no upload: none that is not used up was saved {0}. Widen its days")]
     OutOfBounds(Days),
@@ -120,6 +126,14 @@ impl Futile {
         }?;
         let drivers = state.jobs().few_unused_drivers(network.parameters()).filter(|&it| it < needed);
         drivers.map_or(Ok(()), |drivers| Err(Self::TooFewDrivers(drivers, needed)))
+    }
+}
+
+impl Client {
+    /// Both [`Futile::check`] and [`Futile::check_turnout`].
+    pub async fn check_futility(&self, current: &Snapshot, plan: &Plan) -> Result<(), Futile> {
+        Futile::check(self.network(), current, plan)?;
+        Futile::check_turnout(self.follower(), current, plan.frame().filter(|_| plan.revision().is_none())).await
     }
 }
 

@@ -82,6 +82,60 @@ fn each_way_on_that_the_refusal_names_is_answered() {
 }
 
 #[test]
+fn so_is_each_that_it_names_for_months_beside_driver_effects() {
+    // Three drivers work in each two adjacent months, and one in all of them.
+    let months =
+        Vec::from_iter((1..12).flat_map(|first| [[first, first, first + 1, first + 1]; 3]).flatten().chain(1..=12));
+    let mut trips = careers(&[(33, &[AS_USUAL; 4]), (1, &[AS_USUAL; 12])]);
+    for ((_, trip), month) in trips.iter_mut().zip(months) {
+        trip.started_at = format!("2024-{month:02}-05T10:20:30Z").parse().unwrap();
+    }
+    let fit = |terms: &str, filter, errors| regression(&format!("tip_cents ~ distance_m {terms}"), filter, errors);
+    let (effects, trend) = ("+ factor(month(started_at)) | driver_id", "month(started_at) + I(month(started_at)^2)");
+    let reason = finish(&trips, 2, &fit(effects, None, Classical), |it| it).unwrap_err().to_string();
+    for (words, question) in [
+        (trend, fit(&format!("+ {trend} | driver_id"), None, Classical)),
+        (trend, fit(&format!("+ {trend} | driver_id"), None, Cluster)),
+        ("before and after a date", fit("+ I(started_at >= '2024-07-01') | driver_id", None, Cluster)),
+        ("adjacent months", fit(effects, Some("month(started_at) IN (5, 6)"), Classical)),
+        ("in place of the driver", fit("| month(started_at)", None, Cluster)),
+    ] {
+        assert!(reason.contains(words) && !is_refused(&trips, &question), "{question:?}");
+    }
+}
+
+#[test]
+fn robust_errors_need_enough_drivers_with_two_surges_or_that_all_are_alike() {
+    let (high, odd): (Change, Change) = (|it| it.surge_pct = 200, |it| it.surge_pct = 180);
+    let [on_lyft, odd_on_lyft]: [Change; 2] = [
+        |it| (it.platform, it.surge_pct) = ("lyft".into(), 150),
+        |it| (it.platform, it.surge_pct) = ("lyft".into(), 180),
+    ];
+    let usual: [(_, &[Change]); 2] = [(4, &[AS_USUAL; 2]), (4, &[SURGED; 2])];
+    let varied: [(_, &[Change]); 3] = [(3, &[SURGED, high]), (3, &[ON_LYFT; 2]), (3, &[on_lyft; 2])];
+    let pool = |more: &[(usize, &[Change])]| careers(&[&usual[..], more].concat());
+    let with_a_third_on_lyft = pool(&[&varied[..], &[(1, &[odd_on_lyft])]].concat());
+    for (trips, terms, is_odd) in [
+        (pool(&[]), "surge_pct", false),
+        (pool(&[(1, &[odd])]), "surge_pct", true),
+        (pool(&[(2, &[SURGED, odd])]), "log(surge_pct) + distance_m", true),
+        (pool(&[(1, &[odd])]), "I(surge_pct > 100)", false),
+        (pool(&[(3, &[SURGED, high]), (1, &[odd])]), "surge_pct", false),
+        (with_a_third_on_lyft.clone(), "surge_pct", false),
+        (with_a_third_on_lyft, "surge_pct * platform", true),
+    ] {
+        for errors in [Hc1, Cluster] {
+            let question = regression(&format!("tip_cents ~ {terms}"), None, errors);
+            let expected = if is_odd { Err(Refusal::OddAmount) } else { finish(&trips, 0, &question, |it| it) };
+            let given = finish(&trips, 2, &question, |it| it);
+            assert_eq!(given.map(figures), expected.clone().map(figures), "{terms}, {errors:?}");
+            let in_a_study = files(&for_a_study(trips.clone()), &[&[question]]).remove(0);
+            assert_eq!(in_a_study.map(figures), expected.map(figures).map_err(|why| why.to_string()), "{terms}");
+        }
+    }
+}
+
+#[test]
 fn more_kinds_than_are_tested_are_fitted_if_the_others_join_them_all() {
     // 24 hours on six days, of which each driver has all; and then a seventh day, which only one of them has.
     let at = |day: usize, hour: usize| format!("2024-03-{:02}T{hour:02}:20:30Z", 4 + day).parse().unwrap();
@@ -223,6 +277,51 @@ fn clustered_fits_of_one_study_do_not_differ_by_one_driver() {
             let given = Vec::from_iter(files(&pool, split).iter().map(Result::is_ok));
             assert_eq!(given, [true, true, drivers != 1], "{drivers}");
         }
+    }
+}
+
+/// Oslo against Lima on each of three platforms, where one driver of Oslo's may have a trip in Lima too.
+fn across_cities(stray: Option<Change>) -> (Rehearsal, [Question; 3]) {
+    let in_lima: [Change; 3] = [
+        IN_LIMA,
+        |it| (it.city, it.platform) = ("lima".into(), "lyft".into()),
+        |it| (it.city, it.platform) = ("lima".into(), "bolt".into()),
+    ];
+    let [uber, lyft, bolt] = in_lima.map(|change| [change; 2]);
+    let both = Vec::from_iter([AS_USUAL].into_iter().chain(stray));
+    let trips = careers(&[(4, &[AS_USUAL; 2]), (4, &uber), (4, &lyft), (4, &bolt), (1, &both)]);
+    let on = |platform| format!("(city = 'oslo' AND platform = 'uber') OR (city = 'lima' AND platform = '{platform}')");
+    (
+        for_a_study(trips),
+        ["uber", "lyft", "bolt"].map(|it| regression("tip_cents ~ I(city = 'lima')", Some(&on(it)), Cluster)),
+    )
+}
+
+#[test]
+fn which_fits_of_a_file_are_refused_says_nothing_of_the_trip_that_joins_two_cities() {
+    let on_bolt: Change = |it| (it.city, it.platform) = ("lima".into(), "bolt".into());
+    let in_oslo = regression("tip_cents ~ duration_s", Some("city = 'oslo' AND platform = 'uber'"), Cluster);
+    for stray in [None, Some(IN_LIMA), Some(on_bolt)] {
+        let (pool, [uber, lyft, bolt]) = across_cities(stray);
+        let file = [uber, lyft.clone(), in_oslo.clone(), bolt];
+        let given = Vec::from_iter(files(&pool, &[&file, &[lyft]]).iter().map(Result::is_ok));
+        // A fit that needs no such test is given all the same, and a revision may ask a blameless one again.
+        assert_eq!(given, [stray.is_none(), stray.is_none(), true, stray.is_none(), true]);
+    }
+}
+
+mod open_bugs {
+    use super::*;
+
+    /// PY4. The fit must be given where nobody has both, and cannot be where one driver has.
+    #[test]
+    #[should_panic(expected = "the refusal tells")]
+    fn no_refusal_tells_that_somebody_has_two_levels() {
+        let is_given = |stray| {
+            let (pool, [uber, ..]) = across_cities(stray);
+            files(&pool, &[&[uber]])[0].is_ok()
+        };
+        assert!(is_given(None) == is_given(Some(IN_LIMA)), "the refusal tells");
     }
 }
 

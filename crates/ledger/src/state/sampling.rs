@@ -1,5 +1,6 @@
 //! Which samples the log takes, and what they hold.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use ledgerline_query::{Days, Frame, Sample};
@@ -76,12 +77,21 @@ impl State {
     /// could still count there. The range has about a 128th of it.
     pub fn unspent(&self, days: Days) -> (Extent, [Extent; Sample::RESERVED as usize]) {
         let (all, intake) = (self.positions_on(days, self.next()), self.jobs.intake());
-        let own = |range: usize| {
-            let held = self.held_at(Position(u64::MAX)).filter(|held| held.sample.ranges().contains(&(range as u8)));
-            let free = held.fold(all.clone(), |free, held| free.without(&held.saved));
-            intake.within(&free, self.jobs.reserve.spent.extent)
-        };
+        let own = |range: usize| intake.within(&self.unheld(&all, range as u8), self.jobs.reserve.spent.extent);
         (intake.within(&all, Extent::default()), std::array::from_fn(own))
+    }
+
+    /// For each range of a sample, the positions on some days at which it could still count an upload.
+    pub fn countable(&self, sample: Sample, days: Days) -> BTreeMap<u8, Ranges> {
+        let mut all = self.positions_on(days, self.next());
+        all.remove(0..self.jobs.reserve.spent.position.0 + 1);
+        sample.ranges().map(|range| (range, self.unheld(&all, range))).collect()
+    }
+
+    /// Those of some positions at which no sample holds a range.
+    fn unheld(&self, all: &Ranges, range: u8) -> Ranges {
+        let held = self.held_at(Position(u64::MAX)).filter(|held| held.sample.ranges().contains(&range));
+        held.fold(all.clone(), |free, held| free.without(&held.saved))
     }
 
     /// The samples that held their uploads just before a position.

@@ -2,8 +2,9 @@
 //! three values exactly, though a single trip has the third. A key with every value would not fit in a grid, so that is refused.
 //! So is a table that has the same sums of products.
 
-use super::figure::ROUND;
-use crate::{Analysis, Attribute, Expr, Filter, Measure, Op, Refusal, Regression, Table};
+use super::figure::{ROUND, Values, off_least};
+use crate::filter::conjuncts;
+use crate::{Analysis, Attribute, Expr, Filter, Measure, Op, Refusal, Regression, StandardErrors, Table};
 
 /// The values that some figures sum, and the conditions that choose or group their trips.
 #[derive(Default)]
@@ -19,6 +20,22 @@ pub(super) fn check(regression: &Regression) -> Result<(), Refusal> {
     let mut uses = Uses::default();
     uses.add(regression);
     uses.check("")
+}
+
+/// Robust errors have the square of such an amount, and so are a second form of it. They can do no harm if enough drivers have two values
+/// of it besides its least, or if there is only one. This gives each that the regression reads, with the trips of each slope that it has.
+pub(super) fn round_amounts(regression: &Regression) -> Result<Vec<(Expr, Filter)>, Refusal> {
+    if !matches!(regression.errors, StandardErrors::Hc1 | StandardErrors::Cluster) {
+        return Ok(Vec::new());
+    }
+    let figure = Values { all: regression.numbers.iter().collect(), totals: &[] }.products(&regression.numbers)?;
+    let mut found = Vec::new();
+    for amount in ROUND.into_iter().filter(|&it| regression.numbers.iter().any(|of| !forms(of, it).is_empty())) {
+        let has_some = off_least(&amount.expr());
+        let cuts = figure.cuts.iter().filter_map(|cut| if let [rows] = &cut[..] { Some(rows) } else { None });
+        found.extend(cuts.filter(|rows| conjuncts(rows).contains(&has_some)).map(|rows| (amount.expr(), rows.clone())));
+    }
+    Ok(found)
 }
 
 pub(super) fn check_table(table: &Table) -> Result<(), Refusal> {

@@ -8,6 +8,7 @@ use ledgerline_sharing::Digest;
 
 use super::Grid;
 use super::figure::{Figure, Values};
+use super::forms::round_amounts;
 use super::keys::{GridKey, Source, union};
 use super::links::{Fitted, Links};
 use crate::regression::Wording;
@@ -21,11 +22,13 @@ pub struct RegressionAudit {
     /// A driver counts in an atom by the trips on which this is above zero.
     pub weight: Expr,
     schema: Schema,
+    /// See [`Links::round_amounts`].
+    pub(crate) round_amounts: Vec<(Expr, Filter)>,
     /// If its errors are clustered by driver, and a study's audit has chosen its trips.
     clustered: Option<Clustered>,
 }
 
-/// One of a study's regressions whose errors are clustered by driver, and those before it that have been published.
+/// One of a study's regressions whose errors are clustered by driver, with the others of its file, and any that earlier files have published.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Clustered {
     /// The study's.
@@ -33,6 +36,8 @@ pub(crate) struct Clustered {
     pub(super) weight: Expr,
     /// Each with the atoms that it runs on.
     pub(super) fits: Vec<(Arc<Regression>, Vec<bool>)>,
+    /// Whether each is that one, or has been published.
+    pub(super) is_given: Vec<bool>,
 }
 
 impl RegressionAudit {
@@ -42,29 +47,44 @@ impl RegressionAudit {
         let (figure, reads_distance) = regression.figure(&values, true)?;
         let weight = if reads_distance { Attribute::Distance.expr() } else { Expr::ONE };
         let grid = Grid::new(Source { schema, subquery: None }, &regression.filter, &[figure])?;
-        Ok(Self { grid, weight, schema: schema.clone(), clustered: None })
+        Ok(Self { grid, weight, schema: schema.clone(), round_amounts: round_amounts(regression)?, clustered: None })
     }
 
     /// That of a regression whose trips a study's audit has chosen. It has one atom, which is known to be fat.
-    pub(crate) fn decided(schema: &Schema, clustered: Option<Clustered>) -> Result<Self, Refusal> {
+    pub(crate) fn decided(
+        schema: &Schema,
+        regression: &Regression,
+        clustered: Option<Clustered>,
+    ) -> Result<Self, Refusal> {
         let all = Filter::EVERYTHING;
         let grid = Grid::new(Source { schema, subquery: None }, &all, &[Figure::of(&all)])?;
-        Ok(Self { grid, weight: Expr::ONE, schema: schema.clone(), clustered })
+        Ok(Self {
+            grid,
+            weight: Expr::ONE,
+            schema: schema.clone(),
+            round_amounts: round_amounts(regression)?,
+            clustered,
+        })
     }
 
     /// Those of its regression, given which atoms are fat. `seed` must not have been known when that was asked.
     pub fn links(&self, regression: &Regression, fat: &[bool], seed: Digest) -> Links {
-        let Some(Clustered { grid, weight, fits }) = &self.clustered else {
-            let trips = (regression.filter.clone(), self.weight.clone());
-            return Links::new(&self.grid, &[(regression, &self.passing(fat))], trips, seed);
+        let mut links = match &self.clustered {
+            Some(clustered) => clustered.links(regression, seed),
+            None => {
+                let (passing, trips) = (self.passing(fat), (regression.filter.clone(), self.weight.clone()));
+                Links::new(
+                    &self.grid,
+                    regression.pairs_trips().then_some((regression, &passing[..])).as_slice(),
+                    trips,
+                    seed,
+                )
+            }
         };
-        let fits = Vec::from_iter(fits.iter().map(|(regression, atoms)| (&**regression, &atoms[..])));
-        let own = |(regression, atoms): &Fitted| Filter::all([regression.filter.clone(), grid.trips(atoms)]);
-        let filter = match fits.len() {
-            1 => regression.filter.clone(),
-            _ => Filter::any(fits.iter().map(own)).without_held_out(),
-        };
-        Links::new(grid, &fits, (filter, weight.clone()), seed)
+        let of_its_own =
+            |(amount, rows): &(Expr, Filter)| (amount.clone(), Filter::all([rows.clone(), regression.filter.clone()]));
+        links.round_amounts = self.round_amounts.iter().map(of_its_own).collect();
+        links
     }
 
     /// Whether each atom passes, given which are fat.
@@ -110,6 +130,29 @@ impl RegressionAudit {
             }
         };
         vec![self.grid.description(), rule.into()]
+    }
+}
+
+impl Clustered {
+    fn links(&self, regression: &Regression, seed: Digest) -> Links {
+        let links_of = |fits: &[Fitted]| {
+            let own = |(regression, atoms): &Fitted| Filter::all([regression.filter.clone(), self.grid.trips(atoms)]);
+            let filter = match fits.len() {
+                1 => regression.filter.clone(),
+                _ => Filter::any(fits.iter().map(own)).without_held_out(),
+            };
+            Links::new(&self.grid, fits, (filter, self.weight.clone()), seed)
+        };
+        let all = Vec::from_iter(self.fits.iter().map(|(regression, atoms)| (&**regression, &atoms[..])));
+        let mut links = links_of(&all);
+        if links.is_whole() || !self.is_given.contains(&false) {
+            links.is_given.clone_from(&self.is_given);
+        } else {
+            // The file has too many kinds for one test, so it must do without.
+            links = links_of(&Vec::from_iter(all.into_iter().zip(&self.is_given).filter(|it| *it.1).map(|it| it.0)));
+            links.may_tell = false;
+        }
+        links
     }
 }
 

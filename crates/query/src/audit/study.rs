@@ -89,6 +89,8 @@ pub struct StudyAudit {
     figures: Vec<Figure>,
     /// Those of its questions whose errors are clustered by driver, by their numbers.
     clustered: Vec<(usize, Arc<Regression>)>,
+    /// Whether any has robust errors beside a surge or a bonus.
+    has_round_amounts: bool,
     /// How many questions the study's first file has.
     first: usize,
     /// In a revision, what has passed of the earlier files' questions. They come first, and have no turns.
@@ -173,13 +175,28 @@ impl StudyAudit {
         let (amounts, uses) = amounts::find(&values[0], &grid, &figures, is_of_table);
         let figures = figures.into_iter().zip(own_rows).map(|(figure, rows)| Figure { rows, ..figure }).collect();
         let (schema, earlier) = (schema.clone(), Vec::new());
+        let is_round = |it: &Analysis| matches!(it, Analysis::Regression(it) if forms::round_amounts(it).is_ok_and(|all| !all.is_empty()));
+        let has_round_amounts = asked.iter().any(is_round);
         let clustered = asked.into_iter().enumerate().filter_map(|(question, analysis)| match analysis {
             Analysis::Regression(it) if it.pairs_trips() => Some((question, it)),
             _ => None,
         });
         let clustered = clustered.collect();
-        let mut audit =
-            Self { grid, counted, weight, amounts, uses, schema, shapes, turns, figures, clustered, first, earlier };
+        let mut audit = Self {
+            grid,
+            counted,
+            weight,
+            amounts,
+            uses,
+            schema,
+            shapes,
+            turns,
+            figures,
+            clustered,
+            has_round_amounts,
+            first,
+            earlier,
+        };
         past.map_or(Ok(()), |past| past.continue_in(&mut audit))?;
         Ok(audit)
     }
@@ -233,7 +250,8 @@ impl StudyAudit {
         ];
         let amounts = (!self.amounts.is_empty()).then(|| amounts::RULE.into());
         let links = (!self.clustered.is_empty()).then(|| Links::OF_CLUSTERS.into());
-        [grid].into_iter().chain(rules.map(String::from)).chain(amounts).chain(links).collect()
+        let round = self.has_round_amounts.then(|| Links::OF_ROUND_AMOUNTS.into());
+        [grid].into_iter().chain(rules.map(String::from)).chain(amounts).chain(links).chain(round).collect()
     }
 }
 

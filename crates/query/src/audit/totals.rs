@@ -5,8 +5,12 @@
 //! rows that have two trips of every kind that it reads, all at once, since one count less one may multiply any other total. A combination of
 //! figures that is zero on such rows is zero on the rest, as with [any mark](Grid::cover). `journal/figures-over-drivers.md` has the options.
 
-use std::collections::BTreeSet;
+mod counts;
 
+use std::collections::BTreeSet;
+use std::slice::from_ref;
+
+use self::counts::Counts;
 use super::Grid;
 use super::figure::{Figure, Values, indicated, spelt_out};
 use super::keys::Source;
@@ -22,10 +26,12 @@ pub(super) fn mark(
     let mut bent = Vec::new();
     for (measure, figures) in measures {
         match measure {
-            Measure::Sum(of) if bends(of) => bent.push(figures),
-            Measure::Products(both) if both.iter().all(has_a_total) || both.iter().any(bends) => bent.push(figures),
+            Measure::Sum(of) if bends(of) => bent.push((from_ref(&*of), figures)),
+            Measure::Products(both) if both.iter().all(has_a_total) || both.iter().any(bends) => {
+                bent.push((&both[..], figures))
+            }
             // It is not added to others, but its arithmetic could rank the one driver with both kinds in the middle.
-            Measure::Quantile(_) if figures[0].totals.len() > 1 => {
+            Measure::Quantile(_) if !figures[0].totals.is_empty() => {
                 Kinds::new(schema, subquery, ranked, &figures[0].totals)?.mark(subquery, figures, false);
             }
             _ => {}
@@ -36,9 +42,13 @@ pub(super) fn mark(
     let is_a_lone_rate = values.next().is_some_and(|first| {
         matches!(first, Expr::Binary(Op::Divide, sides) if !sides.iter().any(bends)) && values.all(|of| of == first)
     });
-    let totals = BTreeSet::from_iter(bent.iter().flat_map(|figures| figures[0].totals.iter().copied()));
+    let totals = BTreeSet::from_iter(bent.iter().flat_map(|(_, figures)| figures[0].totals.iter().copied()));
     let kinds = Kinds::new(schema, subquery, summed, &totals)?;
-    bent.into_iter().for_each(|figures| kinds.mark(subquery, figures, !is_a_lone_rate));
+    let counts = Counts::of(summed.totals, bent.iter().map(|(factors, _)| *factors).filter(|_| !is_a_lone_rate));
+    for (factors, figures) in bent {
+        kinds.mark(subquery, figures, !is_a_lone_rate);
+        figures[0].cuts.extend(counts.iter().flat_map(|counts| counts.cuts(factors)));
+    }
     Ok(())
 }
 

@@ -45,7 +45,13 @@ impl Earlier {
             (study.courses_by(decisions), past.into_past())
         });
         (tests == file.fat().count()).then_some(()).ok_or(Refusal::ForeignOutputs)?;
-        self.courses.extend(file.questions.iter().map(|it| it.question.clone()).zip(courses));
+        // A fit that its links have refused is audited anew, since another of its file may have been to blame.
+        let fresh =
+            Vec::from_iter(file.questions.iter().zip(courses).enumerate().filter(|(at, _)| !study.repeats(*at)));
+        let are_linked = past.are_linked(fresh.len());
+        let settled =
+            fresh.into_iter().zip(are_linked).filter(|((_, (_, course)), is_linked)| *is_linked || !course.has_links());
+        self.courses.extend(settled.map(|((_, (asked, course)), _)| (asked.question.clone(), course)));
         self.past = Some(past);
         Ok(())
     }

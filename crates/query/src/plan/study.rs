@@ -12,7 +12,7 @@ use crate::guard::MAX_TESTS;
 use crate::lower::Counts;
 use crate::regression::Wording;
 use crate::{
-    Answer, Class, Expr, Filter, Fit, Frame, Grouping, HELD_OUT, Measure, NamedAnswer, NamedQuestion, Outputs,
+    Answer, Class, Expr, Filter, Fit, Frame, Grouping, HELD_OUT, Links, Measure, NamedAnswer, NamedQuestion, Outputs,
     Quantile, Question, QuestionOutputs, Refusal, Regression, RegressionAudit, Review, Revision, Schema,
     StandardErrors, StudyAnswer, StudyAudit, StudyOutputs, Table, TableAudit, Verdict,
 };
@@ -67,7 +67,7 @@ impl Course {
 
     /// Whether it is a regression whose [links](crate::Links) are to be tested.
     pub fn has_links(&self) -> bool {
-        matches!(self, Self::Run { plan, .. } if matches!(&plan.analysis, Analysis::Regression(it) if it.has_links()))
+        matches!(self, Self::Run { plan, .. } if matches!(&plan.analysis, Analysis::Regression(it) if it.has_links() && it.pairs_trips()))
     }
 
     /// No fewer bytes than the log must hold of it at any time.
@@ -94,7 +94,7 @@ impl Course {
             Analysis::Regression(it) => {
                 let by_cell: usize = it.groupings.iter().map(|own| own.cells() * (1 + it.summed_by(own))).sum();
                 let has_later = it.errors != StandardErrors::Classical || it.between().is_some();
-                let links = usize::from(it.has_links()) * (MAX_TESTS + it.numbers.len() + 2);
+                let links = usize::from(it.has_links()) * (2 * MAX_TESTS + 3 * it.numbers.len() + 3);
                 let tests = it.audit.as_ref().map_or(0, |audit| audit.grid.atoms().len()) + links;
                 let by_city = it.clusters.map_or(0, |factor| it.factor(factor).levels.len() * 2 * it.most_columns());
                 tests + A_VALUE * (by_cell + it.numbers.len().pow(2) + by_city.max(LATER_SUMS * usize::from(has_later)))
@@ -162,7 +162,9 @@ impl Plan {
         };
         let sums = match outputs {
             Outputs::CrossProducts(sums) => sums,
-            Outputs::AuditedSums { sums, .. } => sums.as_ref().ok_or(Refusal::TooFewInBoth)?,
+            Outputs::AuditedSums { sums, fat } => {
+                sums.as_ref().ok_or_else(|| Links::refusal(regression, fat.get(1..).unwrap_or_default()))?
+            }
             _ => return Err(Refusal::ForeignOutputs),
         };
         let fit = self.fit(regression, (sums, false), (!cells.is_empty()).then_some(Kept::Untold))?;
@@ -399,7 +401,7 @@ fn course(schema: &Schema, plan: &Plan, decision: Result<Decision, Refusal>) -> 
         }
         (Analysis::Regression(regression), Decision::Trips(trips, cells, clustered)) => {
             let filter = Filter::all([regression.filter.without_held_out(), trips]);
-            let audit = Some(Arc::new(RegressionAudit::decided(schema, clustered.map(|it| *it))?));
+            let audit = Some(Arc::new(RegressionAudit::decided(schema, regression, clustered.map(|it| *it))?));
             let narrowed = Regression { filter, audit, drops_thin: false, ..Regression::clone(regression) };
             (Analysis::Regression(narrowed.into()), cells)
         }

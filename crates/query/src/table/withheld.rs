@@ -66,7 +66,9 @@ impl<'a> Reasons<'a> {
 
 /// Whether a row at each level of a key may meet a filter.
 fn allowed(key: &Key, filter: &Filter) -> impl Iterator<Item = bool> {
-    let filter = Filter::all([filter.clone(), Filter::Within(Scale::City, filter.cities())]);
+    let own = key.levels.first().and_then(|it| if let Filter::Within(scale, _) = it.rows { Some(scale) } else { None });
+    let implied = [Scale::City].into_iter().chain(own).map(|scale| Filter::Within(scale, filter.positions(scale)));
+    let filter = Filter::all([filter.clone()].into_iter().chain(implied));
     // Alternatives never merge with a level, and may be long.
     let plain = Vec::from_iter(
         conjuncts(&filter).iter().filter(|it| !matches!(it, Filter::Any(any) if !any.is_empty())).cloned(),

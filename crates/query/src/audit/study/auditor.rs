@@ -275,9 +275,11 @@ impl<'a> Auditor<'a> {
     fn clustered(&self, question: usize) -> Option<Clustered> {
         let StudyAudit { grid, weight, clustered, .. } = self.audit;
         clustered.iter().find(|(own, _)| *own == question)?;
-        let fits = clustered.iter().filter(|(own, _)| *own == question || self.linked.contains(own));
-        let fits = fits.map(|(own, regression)| (regression.clone(), self.chosen(*own))).collect();
-        Some(Clustered { grid: grid.clone(), weight: weight.clone(), fits })
+        let is_given = |own: usize| own == question || self.linked.contains(&own);
+        let fits = clustered.iter().filter(|(own, _)| is_given(*own) || *own >= self.audit.earlier.len());
+        let fits = fits.map(|(own, regression)| ((regression.clone(), self.chosen(*own)), is_given(*own)));
+        let (fits, is_given) = fits.filter(|((_, atoms), _)| atoms.contains(&true)).unzip();
+        Some(Clustered { grid: grid.clone(), weight: weight.clone(), fits, is_given })
     }
 }
 

@@ -1,6 +1,7 @@
 //! A guess at which sets of trips have enough drivers, from what the log shows of the uploads. It is for `--explain`.
 //!
-//! Cities, platforms and services are taken to follow Zipf's law in the charter's order, and the levels of any other key to be alike.
+//! Cities, platforms and services are taken to follow Zipf's law in the charter's order, among those that the study allows: an analyst
+//! who names some is taken to know that the pool is there. The levels of any other key are taken to be alike.
 //! But trips with no pay or no distance are taken to be rare, and short ones make no driver count.
 
 use super::StudyAudit;
@@ -44,13 +45,13 @@ impl StudyAudit {
     /// Whether a key parts the drivers, and not each driver's trips; and the share of each level.
     fn shares(&self, key: &GridKey) -> (bool, Vec<f64>) {
         use Attribute::{Platform, Service};
-        let domain = key.subject.domain(self.source());
+        let allowed = union(&key.levels);
         let zipf = |set: &Ranges| -> f64 {
             set.flips().chunks(2).flat_map(|ends| ends[0]..ends[1]).map(|rank| 1.0 / (rank + 1) as f64).sum()
         };
         match key.subject {
             Subject::Scale(Scale::City | Scale::Attribute(Platform | Service)) => {
-                (true, key.levels.iter().map(|level| zipf(level) / zipf(&domain)).collect())
+                (true, key.levels.iter().map(|level| zipf(level) / zipf(&allowed)).collect())
             }
             _ => {
                 let common = key.levels.iter().filter(|level| !is_rare(key, level)).count() as f64;

@@ -29,6 +29,11 @@ pub(crate) struct Past {
 }
 
 impl Past {
+    /// Whether each of the last so many questions is a regression with links that has been published.
+    pub(crate) fn are_linked(&self, last: usize) -> impl Iterator<Item = bool> {
+        self.passed[self.passed.len() - last..].iter().map(|it| it.is_linked)
+    }
+
     /// Has an audit of the same questions and some more assume what has passed, and give turns only to the rest.
     pub(super) fn continue_in(&self, next: &mut StudyAudit) -> Result<(), Refusal> {
         let audit = &self.audit;
