@@ -83,6 +83,9 @@ those that are open, and [an earlier table](../earlier-figures.md#what-the-fixes
 - [PG60 to PG66. The researcher's page, on series and on jobs that are open](PG60-PG66-the-researchers-page.md)
 - [ST5, ST6, PG65. Studies that another had left nothing to](ST5-ST6-PG65-studies-that-others-forestall.md)
 - [TS4. A test gave withholding dealers less time than the design does](TS4-a-deadline-below-the-designs-own.md)
+- [ST1, continued. What all the other drivers have alike](ST1-what-all-the-others-have-alike.md)
+- [UL30, UL33. What a study was told before its review](UL30-UL33-what-is-said-before-review.md)
+- [UL7. Folders of the first two releases were marked as whoever's they were found to be](UL7-swapped-before-the-first-mark.md)
 
 ## Fixed
 
@@ -469,3 +472,12 @@ those that are open, and [an earlier table](../earlier-figures.md#what-the-fixes
 - [ST2. An added city ended a series that it did not change](ST2-an-added-city-ends-a-series.md)
 - [ST7. `--explain` advised a bound that a study may not have](ST7-advice-that-is-refused.md)
 - [ST8. Python answered and exported a study that was refused in full](ST8-python-exports-a-refusal.md)
+- [AS5, AS9. Erasure needed room, and the council's floor could be ahead of the disk](AS5-AS9-full-disks-and-the-floor.md)
+- [AV5, AR20. Returning drivers' uploads crawled, and then stopped](AV5-AR20-recalls-read-everything.md)
+- [FL16. `load` passed over a status or an amount in unknown words](FL16-columns-of-unknown-words.md)
+- [KB1, and the rest of RC1. A page that came back late took a file that was not meant, or a part of it](KB1-RC1-a-late-page-withdraws.md)
+- [KC1. Before the switch, every Release restarted the fourth release's program](KC1-supervisor-and-the-manifest.md)
+- [OP27b. A mount hid what a node had signed for in a copied or moved `data`](OP27b-a-mount-over-signed-data.md)
+- [PG58b. After a recovery of the log, the pages called honest gateways forgers](PG58b-forged-after-a-recovery.md)
+- [UL2. Any 2t+1 nodes could have an old record blanked while its keepers were away](UL2-strangers-blank-a-record.md)
+- [UL34. Six ordinary forms were refused, some with wrong advice](UL34-forms-that-were-refused.md)
