@@ -171,6 +171,7 @@ One file for each decision: the problem, the options that were tried, their numb
 - [The archive's pace, and its cost over a life](archives-pace.md): it has not been shown to keep up
 - [Why the archive is off by default](archive-off-by-default.md): its last known losses, and what was done about each
 - [Reading fragments wherever they are](fragments-wherever-they-are.md): readers ask beyond the owners, and nothing is given up that a node has
+- [Finding a driver's objects](finding-a-drivers-objects.md): a returning driver's recall reads only the objects that have its uploads
 
 ## The log
 
@@ -192,6 +193,7 @@ One file for each decision: the problem, the options that were tried, their numb
 - [The store](store.md): batches are durable before the log takes them
 - [A read that fails says nothing about its file](failed-reads.md): absent, damaged and unavailable are three things
 - [The log's files under faults that strike every node](log-files.md): a node never deletes what it could not read
+- [Two folders that a node has signed in](second-folder.md): a node runs beside an empty data folder, and merges what a mount brings back
 
 ## Pages and commands
 
