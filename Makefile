@@ -164,7 +164,7 @@ ordeal-narrow := ordeal --mbit 20 --epoch 2m --pace 0.4 --drivers 80
 answers-archive := answers --questions 120 --wide 0.6 --nodes 5 --epoch 1m --indexed-rows 256
 soak-archive := soak --rounds 1 --epoch 20s --indexed-rows 256 --spare-cities 1 --pace 4 30 2 \
 	--faults withdraw add-city grow replace leave old-disk new-disk kill-all corrupt-wrong-product
-archiving := --indexed-rows 1024 --nodes 8 --epoch 40s --pace 0.15 --asking 0.4 --analysts 2 --drivers 80 --minutes 7
+archiving := --indexed-rows 1024 --nodes 8 --epoch 30s --pace 0.15 --asking 0.4 --analysts 2 --drivers 80 --minutes 10
 ordeal-archive := ordeal $(archiving) --faults kill pause cut wipe rollback rot plug lie vanish leave grow power hollow
 ordeal-archive-decrees := ordeal $(archiving) --faults decree ruin kill pause cut grow
 

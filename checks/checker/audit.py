@@ -95,6 +95,12 @@ class Audit:
             for standstill in self.entries["standstill"]:
                 if standstill["began"] < receipt.first_sent and receipt.seen < standstill["at"]:
                     self.violate("quorum", receipt.seen, f"position {receipt.position} was given with too many down")
+        for strike in self.entries["reseated"]:
+            given = {(it.position, it.driver) for it in self.receipts if strike["began"] < it.first_sent and it.seen < strike["at"]}
+            for position, most in strike["uploads"]:
+                if (count := sum(at <= position for at, _ in given)) > most:
+                    detail = f"{count} receipts were given by position {position} with too many down, and new committees had saved {most}"
+                    self.violate("quorum", strike["at"], detail)
 
     def check_commands(self):
         for run in self.entries["load"] + self.entries["job"]:
@@ -123,7 +129,7 @@ class Audit:
                 in_json = run["kind"] == "load" or any(line.get("reason") for line in lines)
                 # Once other committees sit, too many are no longer down, and a job may only be queued.
                 is_reseated = any(it["began"] <= run["began"] <= it["at"] for it in self.entries["reseated"])
-                wanted = {WAIT: r"\w" if is_reseated else CAUSE, EXPLAIN: r"\w"}.get(run["expected"])
+                wanted = {WAIT: f"{CAUSE}|queued behind|still being worked on|is tried again" if is_reseated else CAUSE, EXPLAIN: r"\w"}.get(run["expected"])
                 if wanted and not (in_json and re.search(wanted, run["stderr"])):
                     self.violate("reasons", run["at"], story)
 

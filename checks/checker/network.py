@@ -58,6 +58,15 @@ def seconds(duration):
     return float(duration[:-1]) * {"s": 1, "m": 60, "h": 3600}[duration[-1]] if duration else math.inf
 
 
+@dataclass
+class Sitting:
+    """By partition, the committees that give receipts at a position of the log, and the uploads so far."""
+
+    position: int
+    tenures: dict[int, int]
+    uploads: dict[int, int]
+
+
 class Remote:
     """A network as its clients see it, wherever it runs. `home` has its charter and their keys."""
 
@@ -102,9 +111,10 @@ class Remote:
         with suppress(RuntimeError):
             return [(it["incoming"] or it)["tenure"] for it in self.lines("status", **how)[0]["partitions"]]
 
-    def sitting(self):
-        """The tenure of each committee that gives receipts."""
-        return [it["tenure"] for it in self.status()["partitions"]]
+    def sitting(self, **how: int) -> Sitting:
+        status = self.lines("status", **how)[0]
+        tenures, uploads = ({it["id"]: it[key] for it in status["partitions"]} for key in ["tenure", "uploads"])
+        return Sitting(status["position"], tenures, uploads)
 
     def device(self, name):
         """Another client's folder, with the same keys and nothing else in common."""

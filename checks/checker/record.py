@@ -9,7 +9,7 @@
 | city | one that was added, between two positions of the log |
 | exclusion | a driver who withdrew or was revoked, between two positions of the log, and the tenures until then |
 | standstill | a time in which no contribution could reach 2t+1 members and the log |
-| reseated | a strike that was repeated, since another committee took its seat meanwhile |
+| reseated | a strike that was repeated, since another committee took its seat meanwhile, and how many uploads such ones had saved by some positions |
 | holders | the partitions that did not return to n holders in time |
 | liars, repented | the nodes that began to lie, and that stopped |
 | caught | what a node's own log says that it caught, and when |

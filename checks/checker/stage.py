@@ -3,19 +3,29 @@
 import itertools
 import shutil
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
+from contextlib import suppress
 
 from . import leaks, questions, trips
 from .clients import EITHER, EXPLAIN, WAIT
 from .inspection import inspect
-from .network import PATIENCE, eventually, seconds
+from .network import PATIENCE, Sitting, eventually, seconds
 
-# How often a standstill is tried for. Each try that a fresh committee cuts short proves nothing.
+# How often a standstill is tried for, since a fresh committee may cut one short.
 STRIKES = 12
 
 
 class Stuck(Exception):
     """The network did not do what it should, so more faults would prove nothing. The record says what it was."""
+
+
+def uploads_of_successors(seen: list[Sitting]) -> list[tuple[int, int]]:
+    """For each position, the most uploads that other committees than the first ones can have saved by then."""
+    first, own, most = seen[0], dict(seen[0].uploads), []
+    for now in sorted((it for it in seen if it.position >= first.position), key=lambda it: it.position):
+        own |= {id: count for id, count in now.uploads.items() if now.tenures[id] == first.tenures.get(id)}
+        most.append((now.position, sum(count - own.get(id, 0) for id, count in now.uploads.items())))
+    return most
 
 
 class Stage:
@@ -88,19 +98,24 @@ class Stage:
     def standstill(self, strike, expectations={4: EITHER}):
         """Tries for progress within `strike()`, a context in which too many are down, and records that no receipt is due.
 
-        A committee that has no quorum can be replaced in seconds, and the next may give receipts. Then it strikes again.
+        A committee that has no quorum can be replaced in seconds, and only the next may give receipts. Then it strikes again.
         """
-        for _ in range(STRIKES):
-            sitting = self.network.sitting()
+        if self.network.settings.epoch:
             with strike():
-                began = self.record.now()
-                self.try_progress(expectations)
+                return self.try_progress(expectations)
+        for _ in range(STRIKES):
+            seen = [self.network.sitting()]
+            with strike(), ThreadPoolExecutor(1) as pool:
+                began, trying = self.record.now(), pool.submit(self.try_progress, expectations)
+                while wait([trying], timeout=0.5).not_done:
+                    with suppress(RuntimeError):
+                        seen.append(self.network.sitting(timeout=1))
+                trying.result()
                 ended = self.record.now()
-            if self.network.settings.epoch:
-                return
-            if self.network.sitting() == sitting:
+            seen.append(self.network.sitting())
+            if seen[-1].tenures == seen[0].tenures:
                 return self.record.add("standstill", began=began, at=ended)
-            self.record.add("reseated", began=began, at=ended)
+            self.record.add("reseated", began=began, at=ended, uploads=uploads_of_successors(seen))
             self.demand_holders()
         self.record.add("stall", found=[f"none of {STRIKES} strikes held the committees still"])
         raise Stuck

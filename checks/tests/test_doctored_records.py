@@ -154,6 +154,14 @@ def test_a_receipt_given_while_too_many_were_down(story):
     assert story.broken() == {"quorum"}
 
 
+def test_a_receipt_given_with_too_many_down_that_no_new_committee_can_have_given(story):
+    strike = {"kind": "reseated", "began": story.before["at"], "at": story.after["began"], "uploads": [(0, 0), (10**18, 1000)]}
+    story.entries.append(strike)
+    assert story.broken() == set()
+    strike["uploads"] = [(10**18, 0)]
+    assert story.broken() == {"quorum"}
+
+
 def test_a_job_that_does_not_finish(story):
     story.medians |= {"lines": story.medians["lines"][:1], "exit": 4}
     assert story.broken() == {"progress"}
@@ -169,10 +177,12 @@ def test_a_job_that_is_only_said_to_be_queued_while_too_many_are_down(story):
     reason, began = "it is queued behind other jobs", story.medians["began"]
     lines = [story.medians["lines"][0], [story.medians["at"], {"event": "late", "reason": reason}]]
     story.medians |= {"lines": lines, "exit": 4, "expected": "wait", "stderr": reason}
-    story.entries.append({"kind": "reseated", "began": began - 2, "at": began - 1})
+    story.entries.append({"kind": "reseated", "began": began - 2, "at": began - 1, "uploads": []})
     assert story.broken() == {"reasons"}
-    story.entries.append({"kind": "reseated", "began": began, "at": story.medians["at"]})
+    story.entries.append({"kind": "reseated", "began": began, "at": story.medians["at"], "uploads": []})
     assert story.broken() == set()
+    story.medians["stderr"] = "it has yet to pass the sums test"
+    assert story.broken() == {"reasons"}
 
 
 def test_a_contribution_that_never_gets_a_receipt(story):

@@ -10,7 +10,7 @@ import time
 from collections.abc import Iterable
 from pathlib import Path
 
-from checker.network import Network, Settings, eventually
+from checker.network import PATIENCE, Network, Settings, eventually, seconds
 
 from .traffic import Traffic, demand
 
@@ -61,20 +61,9 @@ class Cooperative:
 
     def archive(self, packed: list[int]) -> None:
         self.sign(self.network.binary, "archive", f"--indexed-rows={INDEXED_ROWS}", "--archive-after=5s")
-        while any(map(operator.lt, self.rows("archived"), packed)):
-            self.await_step()
-
-    def await_step(self) -> None:
-        """Nothing is retired until the summary has been made again, and every row group is in an object."""
-
-        def steps() -> list[tuple[int, int, int]]:
-            partitions = self.network.status()["partitions"]
-            return [
-                (it["summarised"], (it["archive"] or {}).get("objects", 0), it["archived_rows"]) for it in partitions
-            ]
-
-        before = steps()
-        demand(eventually(lambda: steps() != before), f"neither the summary nor the archive goes beyond {before}")
+        patience = PATIENCE + 3 * seconds(self.network.settings.epoch)
+        has_retired = eventually(lambda: all(map(operator.ge, self.rows("archived"), packed)), patience)
+        demand(has_retired, f"only {self.rows('archived')} of {packed} packed rows are retired")
 
     def await_switch(self, indexes: Iterable[int], former: str) -> None:
         formats = [self.folder(index) / "format" for index in indexes]
@@ -147,7 +136,8 @@ def main() -> None:
                 time.sleep(STAY)
             traffic.check()
             if options.packs:
-                cooperative.archive(packed)
+                with traffic.running(loaders=1, analysts=1):
+                    cooperative.archive(packed)
                 traffic.check()
             print(f"Rules {network.status()['rules']}, and all is right: {traffic.summary()}")
         finally:

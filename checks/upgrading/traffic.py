@@ -75,6 +75,7 @@ class Traffic:
         self.files: list[Path] = []
         self.receipts: list[tuple[float, Line]] = []
         self.jobs: list[Job] = []
+        self.devices = itertools.count()
         self.ended = threading.Event()
         self.has_failed = False
 
@@ -84,7 +85,8 @@ class Traffic:
     @contextmanager
     def running(self, loaders: int, analysts: int) -> Iterator[None]:
         work = [self.load] * loaders + [self.ask] * analysts
-        homes = [self.network.device(f"client-{index}") for index in range(len(work))]
+        homes = [self.network.device(f"client-{next(self.devices)}") for _ in work]
+        self.ended.clear()
         with ThreadPoolExecutor(len(work)) as pool:
             clients = [pool.submit(each, home) for each, home in zip(work, homes, strict=True)]
             try:

@@ -17,7 +17,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 
-from ..network import PATIENCE, clock_ahead
+from ..network import PATIENCE, clock_ahead, eventually
 from .command import parser, staged
 from .questions import CENSUS, MEDIANS, query
 
@@ -120,18 +120,22 @@ def stale_sums_version(run, rng):
     """P3, P4: trips are saved while a sums test is held up. They count if, and only if, the job had yet to be admitted."""
     rides = lambda sent: sum(run.trips[it][2:4] == ["uber", "ride"] for *_, numbers in sent for it in numbers)  # noqa: E731
     contribute(run, rng, 60, 60)
-    early, paused = rides([(name, it["trips"]) for name, it in run.drivers.items()]), members(run)[:2]
+    early, paused = rides([(name, it["trips"]) for name, it in run.drivers.items()]), members(run)[:3]
     late = [run.fresh(rng, run.enrol(rng), count=10) for _ in range(30)]
+    need(run.demand("P19", "every partition has n holders", run.is_whole), "a partition is short")
+    # With only two paused, their trips would be rescued in seconds, and the job would end.
     [it.signal(signal.SIGSTOP) for it in paused]
     count = query("sums", [["count"]], where=[["platform", "in", ["uber"]], ["service", "in", ["ride"]]])
-    asking = run.helpers.submit(run.ask, count, run.analysts[1], timeout=120)
+    named = []
+    run.helpers.submit(run.ask, count, run.analysts[1], "--detach", on_job=named.append, timeout=PATIENCE)
+    need(eventually(lambda: named and state_of(run, named[0])), "the job is not in the log")
     time.sleep(2)
-    need(run.listing("--open")["lines"], "the job is not in the log")
-    unsaved = run.send(late, run.devices[0], timeout=4)
-    still_waits = run.listing("--open")["lines"][0]["state"] in ("held", "waiting")
+    before, unsaved, after = state_of(run, named[0]), run.send(late, run.devices[0], timeout=10), state_of(run, named[0])
     [it.signal(signal.SIGCONT) for it in paused]
+    still_waits = after in ("held", "waiting")
+    need(after != "done" and still_waits == (before in ("held", "waiting")), f"the job was {before}, and then {after}")
     saved = need(rides(late) - rides(unsaved), "the other partition saved nothing")
-    counted = need(event(asking.result(), "done"), "no answer")["rows"][0][0] - early
+    counted = need(event(run.collect(named[0], timeout=PATIENCE), "done"), "no answer")["rows"][0][0] - early
     return counted >= saved if still_waits else counted == 0, f"of {saved} trips {'before' if still_waits else 'after'} its admission, it counts {counted}"
 
 

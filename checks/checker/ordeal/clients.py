@@ -39,7 +39,7 @@ class Run:
         self.record, self.lock = record, threading.RLock()
         self.n, self.t, self.f = options.committee, (options.committee - 1) // 3, (options.council - 1) // 3
         self.nodes, self.status, self.ailing, self.named, self.unscrubbed = [], None, {}, set(), set()
-        self.quiet, self.over, self.lull = threading.Event(), threading.Event(), threading.Event()
+        self.quiet, self.over = threading.Event(), threading.Event()
         self.serial, self.trip_ids = itertools.count(), itertools.count()
         self.trips, self.idle, self.drivers, self.unsettled = {}, [], {}, []
         self.versions, self.owner, self.has_lied, self.disks = [], {}, False, {}
@@ -281,8 +281,6 @@ class Run:
             self.cancel(job) if rng.random() < 0.1 else self.approve(job, second)
 
     def analyse(self, rng, analyst):
-        if self.lull.is_set():
-            return
         asked, version, own = question(rng), None, random.Random(rng.random())
         if self.o.indexed_rows and rng.random() < 0.2:
             asked = MEDIAN_DRIVER

@@ -58,19 +58,14 @@ class Ordeal(Faults):
         return status and all(len(set(it["holders"]) - gone) == self.n for it in status["partitions"]) and status
 
     def demand_retirement(self, rng):
-        """Every partition must retire further rows. That waits for the summary, whose pages give way to jobs for longer than these
-        epochs last, so the analysts pause."""
+        """Every partition must retire further rows."""
         def has_retired(_):
             if next(uploads) * 24 < 2 * self.o.indexed_rows:  # which is enough to push all earlier rows out of the window
                 self.settle([self.fresh(rng, self.enrol(rng), count=24)], rng, self.record.now() + PATIENCE)
             return (now := self.look()) and all(it["archived_rows"] > was.setdefault(it["id"], it["archived_rows"]) for it in now["partitions"])
 
         was, uploads = {it["id"]: it["archived_rows"] for it in self.status["partitions"]}, itertools.count()
-        self.lull.set()
-        try:
-            return self.demand("P141", "every partition retires further rows", has_retired, PATIENCE + 3 * self.o.epoch)
-        finally:
-            self.lull.clear()
+        return self.demand("P141", "every partition retires further rows", has_retired, PATIENCE + 3 * self.o.epoch)
 
     def calm(self, rng):
         """Nothing is wrong now. Work must finish, and the network must mend whoever was spoilt."""
