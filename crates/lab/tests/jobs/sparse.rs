@@ -68,7 +68,7 @@ fn it_costs_and_is_charged_by_the_trip_and_not_by_the_week() {
     }
     let [year, any] = [YEAR, "true"].map(|filter| pool.job(&Question::Sql(by_week("median(pay)", filter))).unwrap());
     let products = pool.run(&year).products;
-    assert!(products < 40 * 52 * 250, "{products} products are a division for each driver and week");
+    assert!(products < 40 * 52 * 120, "{products} products are a division for each driver and week");
     let cost = any.cost();
     assert!(cost.products_per_row + cost.products_per_run / 16 < 8000, "{cost:?}");
 }

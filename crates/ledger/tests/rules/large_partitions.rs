@@ -108,3 +108,16 @@ fn the_groups_are_warned_six_weeks_before_a_partition_is_full() {
         assert_eq!(days_left, Some(64 - day).filter(|&days| days < 42));
     }
 }
+
+mod open_bugs {
+    use super::*;
+
+    /// P19.
+    #[test]
+    #[should_panic(expected = "one seat stays vacant")]
+    fn one_member_that_vanishes_from_a_committee_of_22_is_replaced() {
+        let mut log = Log::with_seats(22);
+        log.grow_by(4);
+        assert!(log.is_repaired_without(1), "one seat stays vacant");
+    }
+}

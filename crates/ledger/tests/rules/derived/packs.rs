@@ -67,7 +67,10 @@ fn a_handoff_demands_the_pack_in_place_of_its_sources_however_long_that_takes() 
     log.apply(&log.resharing_of(FIRST, [0, 1], (0..5).into(), ALL)).unwrap();
     log.wait(10 * PATIENCE_MS);
     assert_eq!(log.stride(Stride::Seat), Err(Rejection::NotReady));
-    lose(&mut log, &[0, 1], (2..5).into());
+    lose(&mut log, &[0, 1], (4..5).into());
+    assert_eq!(log.stride(Stride::Seat), Err(Rejection::NotReady), "they have only to catch up");
+    // Packed batches weigh little, so three of five are no longer most.
+    lose(&mut log, &[0, 1], (3..5).into());
     log.stride(Stride::Seat).unwrap();
     log.wait(10 * PATIENCE_MS);
     assert_eq!(log.stride(Stride::Release(0)), Err(Rejection::NotReady));

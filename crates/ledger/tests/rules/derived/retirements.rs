@@ -134,7 +134,10 @@ fn a_release_demands_the_table_in_place_of_the_retired_batches() {
     log.epoch(0..4);
     log.carry_but(&numbers(&table));
     assert_eq!(log.take(Stride::Seat), Err(Rejection::NotReady));
-    lose(&mut log, &[0, 1], (2..5).into());
+    lose(&mut log, &[0, 1], (4..5).into());
+    assert_eq!(log.take(Stride::Seat), Err(Rejection::NotReady), "they have only to catch up");
+    // Retired batches weigh nothing, so three of five are no longer most.
+    lose(&mut log, &[0, 1], (3..5).into());
     log.take(Stride::Seat).unwrap();
     assert_eq!(log.take(Stride::Release(1)), Err(Rejection::NotReady));
     log.apply(&log.resharing_of(FIRST, [1, 2], numbers(&table), ALL)).unwrap();
