@@ -46,6 +46,10 @@ The rules below were not built on shares. As for D11, each was tried by a script
 | **Two factors** that only one driver parts, beside `\| driver_id`, gave the gap between its two trips to the cent. | The sum and the difference of each two levels must vary within ten drivers, or none | It passed a pool with two services on each platform, where the gap of $3.80 was still read. |
 | | Link combinations of levels, and refuse any link that those of ten drivers do not span | That refuses the same pool. It also refuses platform and weekday for forty drivers with eight random trips each, which is answered now. A test that refuses only real leaks must find the direction in which fewest drivers vary, and we know no cheap way to do that on shares. |
 
+**The rule of ten first uploads, tried again.** It does not close the leak either. On a real network with the default rules, 30 drivers began, and each of seven further editions had ten newcomers and half of the others.
+One approved query listed 31 quantiles of drivers' rates. A value that recurs belongs to a driver who has not uploaded in between, and in one of four runs that left one pseudonym, rightly. So the rule makes the attack rarer, and costs a pool that has stopped growing every second answer. It is still not kept.
+A first try in whole cents tied seven values in three runs, all wrongly, which I put down to two drivers having one rate. A finer rate, which any quantile may have, tied none wrongly.
+
 **What gave nothing.** A driver withdrew one trip, beside nine who withdrew and sent theirs again. The next job waited, with none of its ten drivers, and the next answer differed by 359 trips.
 No run showed a small count itself, since a pair with under 200 new trips is refused. Neither counts nor refusals gave an amount.
 

@@ -6,7 +6,7 @@
 
 | Id | How it showed | Cause | Fix |
 | --- | --- | --- | --- |
-| PG60 | While the last run was under way it said "No further run will begin", and of one that was put off it gave a past date | it read only `next_run` | It says how many are under way, and that one is put off |
+| PG60 | While the last run was under way it said "No further run will begin", and of one that was put off it gave a past date | it read only `next_run` | It says how many are under way, and that one is put off or about to begin |
 | PG61 | A second press found the first job, and showed it with the next sample's ranges | the open job was given the new cost | It says that nothing was sent, and shows the job's own frame and no cost |
 | PG62 | A mistake removed a waiting standard question, and asking again made a second job | only jobs that need review were kept, or looked for | Any job is kept. A standard one is found while it waits for its version, since both would get the same |
 | PG63 | The same file, a week later, became a second series | `from` defaults to today, and frames were compared whole | What the file leaves to the day is not compared: a series' `from` while that series lasts, and a sample's `saved` |

@@ -37,6 +37,19 @@ It reads the published sums, and for a lone fit which atoms are fat. Nothing mor
 - **Amounts can be collinear by accident,** as when the distance is eight times the duration. That holds in no cell by construction, so it is not the omission's doing, and stays an alias.
 - **The surge's least is 100.** With no surge among the fitted trips it is a multiple of the intercept, where a tip would be a column of zeros. That is only aliased, unless a reported term other than the intercept takes it over.
 
+## Refusing any lost reference, tried
+
+A script applied that rule to real answers: `base_pay_cents ~ distance_m` and one factor, with `--thin drop`, for the city, platform, service, year, month and hour.
+
+| Pool | It would refuse | The lost level |
+| --- | --- | --- |
+| a week of the tutorial's | city, year, month | has no trip, in all three |
+| 4,000 made-up trips | city, year | Atlanta has trips, and 2010 none |
+| 40,000 | year | has no trip |
+
+So six of 18 fits would be refused, after using up their uploads, and five of those have the reference that R gives on all the trips. The sixth is exact too, and names Chicago as its reference. The rule was not kept.
+Telling the two apart takes publishing whether a thin level has any trip, which `--thin drop` exists not to do. Whoever needs a given reference names it in `WHERE`, and is then refused if it is lost.
+
 ## Stored answers
 
 `result`, Python and the page refuse an old answer as they do a new one. Otherwise a network that is not yet upgraded would go on giving the wrong figure. An exhibit must still open, and whoever printed 0.30 must be able to show

@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { type Job, follow } from "../src/pool/jobs.ts";
+import { type Job, cancel, follow, send } from "../src/pool/jobs.ts";
 import type { Pool } from "../src/pool/pool.ts";
 import type { Watch } from "../src/pool/trouble.ts";
 
@@ -32,4 +32,15 @@ test("a job that the state has forgotten is not waited for without end", async (
   const told: Job[] = [];
   await follow(pool as unknown as Pool, patient, "", (job) => told.push(job));
   assert.deepEqual(told.at(-1), { stage: "unknown" });
+});
+
+test("nor is one that is sent or cancelled again, and neither is called refused", async () => {
+  const pool = {
+    persist: (_: Watch, work: () => Promise<unknown>) => work(),
+    gateways: { call: async () => ({ is_forgotten: true }) },
+    askAny: async () => ({ stage: "unknown" }),
+    charter: { network: "00" },
+  } as unknown as Pool;
+  assert.equal(await send(pool, patient, { job: "ab", signed: new Uint8Array() }), "ab");
+  await assert.rejects(cancel(pool, patient, new Uint8Array(32), "ab"), /ledgerline result ab. says how it ended/);
 });

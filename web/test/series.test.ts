@@ -119,6 +119,7 @@ test("a run that is under way or put off is told as that", () => {
   const none = { runs: [], places: [], under_way: 0, next_period: null, next_run: null, is_put_off: false };
   assert.match(prospect({ ...none, under_way: 1 }), /0 runs\. 1 more is under way\.$/);
   assert.match(prospect({ ...none, next_run: "2025-04-10", is_put_off: true }), /0 runs\. The next is put off/);
+  assert.match(prospect({ ...none, next_run: "2025-04-10" }), /0 runs\. The next is about to begin\.$/);
 });
 
 test("a standing study's file that is sent again in a later week finds its series, which takes two presses to end", async () => {

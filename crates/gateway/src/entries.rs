@@ -20,17 +20,27 @@ use crate::Gateway;
 use crate::http::Problem;
 use crate::relay::PATIENCE;
 
+/// A page that was away sends its request again, and the log may have a reason against it by now. That counts only if the log cannot
+/// have taken it. If its job may have been forgotten, the reply says so: only the history could tell, and strangers get no search of that.
 pub async fn ask(gateway: State<Arc<Gateway>>, body: Bytes) -> Result<Json<Value>, Problem> {
     let request: Signed<JobRequest> = borsh::from_slice(&body).map_err(Problem::malformed)?;
-    let job = request.id(gateway.host.follower().replica().network());
-    settle(&gateway, Entry::Job(request)).await?;
-    Ok(Json(json!({"job": job.to_string()})))
+    let replica = gateway.host.follower().replica();
+    let (job, settled) = (request.id(replica.network()), settle(&gateway, Entry::Job(request.clone())).await);
+    let current = replica.current();
+    let jobs = current.state.jobs();
+    let is_known = settled.is_ok() || jobs.get(&job).is_some() || jobs.finished(&job).is_some();
+    if !is_known && !jobs.may_have_forgotten(&request) {
+        settled.map_err(problem)?;
+    }
+    Ok(Json(json!({"job": job.to_string(), "is_forgotten": !is_known})))
 }
 
 pub async fn cancel(gateway: State<Arc<Gateway>>, body: Bytes) -> Result<Json<Value>, Problem> {
     let cancellation: Signed<Cancellation> = borsh::from_slice(&body).map_err(Problem::malformed)?;
-    settle(&gateway, Entry::Cancel(cancellation)).await?;
-    Ok(Json(json!({})))
+    match settle(&gateway, Entry::Cancel(cancellation)).await {
+        Err(Rejection::NotRunning) => Ok(Json(json!({"is_forgotten": true}))),
+        settled => settled.map(|()| Json(json!({}))).map_err(problem),
+    }
 }
 
 /// A batch's record with its proof, which a withdrawal must carry.
@@ -68,21 +78,27 @@ pub async fn account(gateway: State<Arc<Gateway>>, body: Bytes) -> Result<Vec<u8
 
 pub async fn withdraw_archived(gateway: State<Arc<Gateway>>, body: Bytes) -> Result<Json<Value>, Problem> {
     let withdrawal: Signed<ArchivedWithdrawal> = borsh::from_slice(&body).map_err(Problem::malformed)?;
-    settle(&gateway, Entry::Exclusion(Exclusion::OfArchived(withdrawal))).await?;
+    settle(&gateway, Entry::Exclusion(Exclusion::OfArchived(withdrawal))).await.map_err(problem)?;
     Ok(Json(json!({})))
 }
 
 pub async fn withdraw(gateway: State<Arc<Gateway>>, body: Bytes) -> Result<Json<Value>, Problem> {
     let withdrawal: Signed<Withdrawal> = borsh::from_slice(&body).map_err(Problem::malformed)?;
-    settle(&gateway, Entry::Exclusion(Exclusion::ByDriver(withdrawal))).await?;
+    settle(&gateway, Entry::Exclusion(Exclusion::ByDriver(withdrawal))).await.map_err(problem)?;
     Ok(Json(json!({})))
 }
 
-async fn settle(gateway: &Gateway, entry: Entry) -> Result<(), Problem> {
+async fn settle(gateway: &Gateway, entry: Entry) -> Result<(), Rejection> {
     let follower = gateway.host.follower();
     match follower.settle(&entry, |again| follower.post(&entry, again)).await {
         Ok(_) | Err(Rejection::Repeated) => Ok(()),
-        Err(rejection @ (Rejection::Outdated | Rejection::BeingOpened)) => Err(Problem::unavailable(rejection)),
-        Err(rejection) => Err(Problem::refused(rejection)),
+        Err(rejection) => Err(rejection),
+    }
+}
+
+fn problem(rejection: Rejection) -> Problem {
+    match rejection {
+        Rejection::Outdated | Rejection::BeingOpened => Problem::unavailable(rejection),
+        _ => Problem::refused(rejection),
     }
 }

@@ -210,7 +210,7 @@ export const explain = (
     };
   });
 
-/** Puts a question in the log, and returns its job once a committee has seen it there. */
+/** Puts a question in the log, and returns its job once a committee has seen it there, or may have forgotten it. */
 export const ask = async (pool: Pool, watch: Watch, key: Bytes, draft: Draft) =>
   send(pool, watch, await prepare(pool, watch, key, draft));
 
@@ -228,10 +228,16 @@ export async function prepare(pool: Pool, watch: Watch, key: Bytes, draft: Draft
   });
 }
 
+/** A gateway's word, which is only a reason to wait no longer: crates/gateway/src/entries.rs. */
+interface Relayed {
+  is_forgotten?: boolean;
+}
+
 export function send(pool: Pool, watch: Watch, { job, signed }: { job: string; signed: Bytes }) {
   return pool.persist(watch, async () => {
-    await pool.gateways.call("jobs", signed, json);
-    if ((await pool.askAny<Job>({ about: "job", job })).stage === "unknown") throw new Trouble("waiting");
+    const { is_forgotten } = await pool.gateways.call("jobs", signed, json<Relayed>);
+    if (!is_forgotten && (await pool.askAny<Job>({ about: "job", job })).stage === "unknown")
+      throw new Trouble("waiting");
     return job;
   });
 }
@@ -240,8 +246,11 @@ export function send(pool: Pool, watch: Watch, { job, signed }: { job: string; s
 export function cancel(pool: Pool, watch: Watch, key: Bytes, job: string): Promise<boolean> {
   const signature = sign(key, digest("cancellation", unhex(pool.charter.network), unhex(job)));
   return pool.persist(watch, async () => {
-    await pool.gateways.call("cancellations", join(unhex(job), publicKey(key), signature), json);
+    const cancellation = join(unhex(job), publicKey(key), signature);
+    const { is_forgotten } = await pool.gateways.call("cancellations", cancellation, json<Relayed>);
     const { stage } = await standing(pool, job);
+    if (is_forgotten && stage === "unknown")
+      throw new Refusal(`It is no longer among the recent questions. \`ledgerline result ${job}\` says how it ended.`);
     if (stage === "standing" && (await progressOf(pool, job, true)).next_run === null) return false;
     if (stage !== "done" && stage !== "refused") throw new Trouble("waiting");
     return stage === "refused";

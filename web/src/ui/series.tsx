@@ -70,9 +70,11 @@ export function Series({ pool, job, question: asked, forDrivers, children: show 
 }
 
 export function prospect({ runs, under_way, next_run, is_put_off }: Progress): string {
+  const isDue = !!next_run && (is_put_off || Date.parse(next_run) <= Date.now());
   const toCome = [
     under_way > 0 && t("{0} more {0|is|are} under way.", under_way),
-    next_run && !is_put_off && t("The next is due on {0}.", date(next_run)),
+    next_run && !isDue && t("The next is due on {0}.", date(next_run)),
+    isDue && !is_put_off && t("The next is about to begin."),
     is_put_off && t("The next is put off for up to a day, in case the network's clocks are wrong."),
   ].filter(Boolean);
   const past = t("It is a standing study, and has had {0} {0|run|runs}.", runs.length);

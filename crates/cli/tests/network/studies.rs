@@ -1,13 +1,16 @@
 //! What analysts and reviewers are told of studies, and of jobs that wait for review.
 
+use std::io::{Read, Write};
+use std::net::TcpStream;
 use std::time::Duration;
 
+use borsh::BorshSerialize;
 use ledgerline_client::{now_ms, weigh};
-use ledgerline_ledger::{JobRequest, Signed};
+use ledgerline_ledger::{Cancellation, JobRequest, Signed};
 use ledgerline_query::Question;
 use serde_json::Value;
 
-use crate::harness::{Cooperative, in_time};
+use crate::harness::{Cooperative, eventually, in_time};
 use crate::log::connect;
 use crate::review::Asking;
 
@@ -17,6 +20,19 @@ impl Cooperative {
         let (_, path) = tempfile::NamedTempFile::new_in(self.dir()).unwrap().keep().unwrap();
         std::fs::write(&path, format!("{heading}\n[[question]]\nname = \"Only\"\nsql = \"{sql}\"\n")).unwrap();
         path.to_str().unwrap().into()
+    }
+
+    /// The first gateway's whole reply to some bytes.
+    fn post(&self, path: &str, body: &impl BorshSerialize) -> String {
+        let charter = self.run(&["web", "charter", "--desk", "http://127.0.0.1"]).ok().remove(0);
+        let address = charter["gateways"][0].as_str().unwrap().trim_start_matches("http://");
+        let (body, mut reply) = (borsh::to_vec(body).unwrap(), String::new());
+        let head = format!("POST /v1/{path} HTTP/1.1\r\nconnection: close\r\ncontent-length: {}\r\n\r\n", body.len());
+        _ = TcpStream::connect(address).and_then(|mut stream| {
+            stream.write_all(&[head.as_bytes(), &body].concat())?;
+            stream.read_to_string(&mut reply)
+        });
+        reply
     }
 
     fn sign(&self, job: &str) {
@@ -60,10 +76,11 @@ fn a_bound_on_saving_is_advised_only_as_it_can_be_written() {
     assert_eq!(advice("every = \"week\""), None);
 }
 
-/// A client that was away does just this: it settles the same signature again, against a much later state.
+/// A client that was away does just this: it settles the same entries again, against a much later state.
 #[tokio::test(flavor = "multi_thread")]
-async fn an_approval_still_counts_once_the_state_has_forgotten_its_job() {
-    let network = Cooperative::reviewed();
+async fn nobody_is_told_refused_of_a_job_that_the_state_has_forgotten() {
+    let network = Cooperative::up("--nodes 4 --committee 4 --reviewers 2 --gateways 1");
+    network.load(&network.waited(0..40, 12, "uber")).ok();
     let (client, key) = (connect(&network).await, network.home().key("analyst").unwrap());
     let question = Question::Sql("SELECT count(*) FROM trips WHERE duration_s > 100".into());
     let seen = in_time("it catches up", client.catch_up()).await.state.position();
@@ -83,12 +100,13 @@ async fn an_approval_still_counts_once_the_state_has_forgotten_its_job() {
                 declaration,
                 without_lost: false,
             };
-            if let Ok(job) = client.send_request(Signed::new(client.network(), &key, request)).await {
-                return job;
+            let request = Signed::new(client.network(), &key, request);
+            if let Ok(job) = client.send_request(request.clone()).await {
+                return (job, request);
             }
         }
     };
-    let job = in_time("it is taken", asking).await;
+    let (job, request) = in_time("it is taken", asking).await;
     network.sign(&job.to_string());
     in_time("it is answered", client.answer(job, &question, drop)).await.unwrap();
     let ask_and_cancel = async || {
@@ -105,4 +123,16 @@ async fn an_approval_still_counts_once_the_state_has_forgotten_its_job() {
 
     assert_eq!(network.as_group(1, &["approve", &job.to_string()]).ok()[0]["held"], Value::Bool(false));
     network.as_group(2, &["approve", &job.to_string()]).fails(2, "not a held job");
+
+    let says = |reply: String, words| {
+        assert!(reply.contains(words) || !reply.contains(" 422 "), "{reply}");
+        reply.contains(words)
+    };
+    let forgotten = r#""is_forgotten":true"#;
+    eventually("a page is told so", || says(network.post("jobs", &request), forgotten));
+    let cancellation = Signed::new(client.network(), &key, Cancellation(job));
+    eventually("and of its cancellation", || says(network.post("cancellations", &cancellation), forgotten));
+    let seen = client.replica().current().state.position();
+    let misdated = Signed::new(client.network(), &key, JobRequest { made_ms: 0, seen, ..request.statement });
+    eventually("one that was never taken is refused", || says(network.post("jobs", &misdated), " 422 "));
 }

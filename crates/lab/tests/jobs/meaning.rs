@@ -213,6 +213,14 @@ fn what_earlier_releases_gave_can_still_be_had_from_the_outputs() {
 mod open_bugs {
     use super::*;
 
+    /// TC1. Lima has trips, and R would measure from it. Refusing that would refuse every fit whose first level is empty.
+    #[test]
+    #[should_panic(expected = "the reference has moved")]
+    fn a_thin_first_level_stays_the_reference_or_is_refused() {
+        let fit = alone(&trips([[2, 2], [4, 4], [4, 4]]), "base_pay_cents ~ city", None);
+        assert!(fit.ok().is_none_or(|it| it.references[0].1 == Value::Text("lima".into())), "the reference has moved");
+    }
+
     /// TC1. Nothing is left out here, but an empty cell looks like a thin one.
     #[test]
     #[should_panic(expected = "it is refused")]
