@@ -10,6 +10,9 @@
 //!
 //! A driver's devices may race, and reach each member in another order. So that a quorum still holds the same upload, all
 //! members make way for the one whose manifest has the least digest.
+//!
+//! So may different drivers' uploads, and fill the members' rooms with ones that no quorum holds. Were all to give way in turn, the
+//! members could swap them for ever. So the one with the least digest [stays](Entry::stay) until the others have had the time to get it.
 
 use std::cmp::Reverse;
 use std::collections::{HashMap, VecDeque};
@@ -38,6 +41,8 @@ const KEPT: Duration = Duration::from_hours(1);
 const CLAIM: Duration = Duration::from_secs(20);
 /// How much longer a whole one is kept in any case, for the plans that are on their way.
 const AFTERLIFE: Duration = Duration::from_secs(10);
+/// A whole one may stay for so many others' turns at most, or a crowd of drivers could make its stay as long as they liked.
+const MOST_TURNS: u32 = 3;
 /// A driver may add an upload while it has fewer than this many, for the sake of devices that race or retry.
 const DRIVERS_UPLOADS: usize = 4;
 /// Or this many, if it comes before them all. Of k uploads in a random order, only about ln k do when they arrive.
@@ -88,6 +93,15 @@ enum Stage {
     Whole(Arc<Pooled>),
 }
 
+/// Whether a whole upload may yet [stay](Entry::stay).
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stay {
+    /// Its driver has not asked after it, and may be gone.
+    Unasked,
+    Open,
+    Spent,
+}
+
 struct Entry {
     /// The digest of its manifest.
     manifest: Digest,
@@ -101,6 +115,9 @@ struct Entry {
     is_long: bool,
     stage: Stage,
     claim: Option<Claim>,
+    /// When its first piece came.
+    began: Instant,
+    stay: Stay,
     /// When it stops being offered, or waiting for its next piece.
     until: Instant,
     /// When it goes, though nobody wants its room.
@@ -184,6 +201,17 @@ impl Entry {
         self.until + self.whole().map_or(Duration::ZERO, |_| AFTERLIFE)
     }
 
+    /// Gives an idle upload more time in place of its room, once, if it is whole and comes before all that are `waiting`. Each of those
+    /// may have a turn at another member first. And its driver may have twice as many members to send it to as when it came here.
+    fn stay(&mut self, waiting: &[Digest], now: Instant) -> bool {
+        let may_stay = self.stay == Stay::Open && waiting.iter().all(|other| self.manifest < *other);
+        let Some(whole_since) = self.whole().filter(|_| may_stay).map(|pooled| pooled.since) else { return false };
+        let turn = LIFE + AFTERLIFE + CLAIM + 2 * (whole_since - self.began);
+        (self.until, self.stay) = (now + turn * MOST_TURNS.min(waiting.len() as u32), Stay::Spent);
+        self.kept = self.kept.max(self.idle_from());
+        true
+    }
+
     /// Has it go as soon as it is idle.
     fn give_notice(&mut self) {
         self.kept = self.kept.min(self.idle_from());
@@ -226,13 +254,16 @@ impl Pool {
     /// Keeps an upload from going idle, because its trial has got further.
     pub(crate) fn prolong(&mut self, pooled: &Pooled, now: Instant) {
         if let Some(entry) = self.entry_mut(&pooled.papers.manifest).filter(|entry| now < entry.until) {
-            entry.until = now + LIFE;
+            entry.until = entry.until.max(now + LIFE);
             entry.kept = entry.kept.max(entry.idle_from());
         }
     }
 
     /// Offers a whole upload to coordinators again, because it is still asked after, unless others wait. Says whether it does.
     pub(crate) fn revive(&mut self, manifest: &Manifest, now: Instant) -> bool {
+        if let Some(entry) = self.entry_mut(manifest).filter(|it| it.whole().is_some() && it.stay == Stay::Unasked) {
+            entry.stay = Stay::Open;
+        }
         let is_due = |it: &&Entry| it.whole().is_some() && it.until <= now && now + LIFE + AFTERLIFE <= it.kept;
         let Some(is_long) = self.entry(manifest).filter(is_due).map(|it| it.is_long) else { return false };
         let is_crowded = self.drivers.values().flatten().any(|entry| entry.is_long == is_long && entry.waits());
@@ -283,6 +314,8 @@ impl Pool {
                 is_long: elements > manifest.piece_elements(),
                 stage: Stage::Waiting,
                 claim: None,
+                began: now,
+                stay: Stay::Unasked,
                 until: now + LIFE,
                 kept: now + LIFE,
             });
@@ -312,7 +345,7 @@ impl Pool {
     /// Offers none of a driver's uploads any longer, and drops those that are still arriving.
     fn retire(&mut self, driver: &PublicKey, now: Instant) {
         for entry in self.drivers.get_mut(driver).into_iter().flatten() {
-            entry.until = entry.until.min(now);
+            (entry.until, entry.stay) = (entry.until.min(now), Stay::Spent);
             entry.give_notice();
         }
         self.retain(|entry| now < entry.kept);
@@ -331,10 +364,15 @@ impl Pool {
                 while free < claim.elements
                     && let Some(loser) = loser(&line, at, now)
                 {
+                    let waiting = Vec::from_iter(line.iter().filter(|it| it.waits()).map(|it| it.manifest));
                     let loser = &mut *line[loser];
+                    is_news = true;
+                    if loser.stay(&waiting, now) {
+                        continue;
+                    }
                     free += loser.room();
                     loser.give_notice();
-                    (loser.stage, loser.held, loser.claim, is_news) = (Stage::Waiting, 0, None, true);
+                    (loser.stage, loser.held, loser.claim) = (Stage::Waiting, 0, None);
                 }
                 let Some(left) = free.checked_sub(claim.elements) else { break };
                 (free, line[at].claim, is_news) = (left, Some(Claim { is_granted: true, ..claim }), true);
@@ -356,6 +394,9 @@ impl Pool {
             Stage::Arriving { papers, pieces } => (papers, pieces),
             _ => (papers.into(), Vec::new()),
         };
+        if pieces.is_empty() {
+            entry.began = now;
+        }
         papers.dealings.push(dealing);
         pieces.push(shares);
         (entry.held, entry.until, entry.kept) = (entry.held + claim.elements, now + LIFE, now + KEPT);
@@ -456,177 +497,4 @@ fn loser(line: &[&mut Entry], at: usize, now: Instant) -> Option<usize> {
 }
 
 #[cfg(test)]
-mod tests {
-    use ledgerline_committee::Signature;
-    use ledgerline_messages::saving::PIECE;
-    use ledgerline_sharing::dealing::Commitment;
-    use ledgerline_sharing::{Field, Fp};
-
-    use super::*;
-
-    const DRIVER: PublicKey = PublicKey([1; 32]);
-
-    /// Rivals for one sequence number, with the greatest digest first.
-    fn rivals(count: u8) -> Vec<Manifest> {
-        let tags = Digest::default();
-        let manifest = |byte| Manifest {
-            driver: DRIVER,
-            sequence: 0,
-            previous: tags,
-            nonce: [byte; 16],
-            cities: 1,
-            names: tags,
-            runs: vec![4],
-            tags,
-            has_short_pieces: false,
-        };
-        let mut manifests = Vec::from_iter((0..count).map(manifest));
-        manifests.sort_by_key(|manifest| std::cmp::Reverse(manifest.digest()));
-        manifests
-    }
-
-    /// Offers the first piece of an upload of so many.
-    fn offer(pool: &mut Pool, manifest: &Manifest, elements: usize, now: Instant) -> bool {
-        offer_piece(pool, manifest, 0, elements, now)
-    }
-
-    fn offer_piece(pool: &mut Pool, manifest: &Manifest, index: usize, elements: usize, now: Instant) -> bool {
-        let commitment = Commitment { len: 1, hashes: Vec::new(), check: Vec::new() };
-        let dealing = Upload { driver: DRIVER, manifest: Digest::default(), commitment, signature: Signature([0; 64]) };
-        let papers = Papers { manifest: manifest.clone(), tags: Default::default(), dealings: Vec::new() };
-        pool.claim(manifest, index, elements, now) == Admission::Come
-            && pool.add(
-                Piece {
-                    index,
-                    papers,
-                    dealing,
-                    shares: ledgerline_tasks::spill::SpillStore::of(8).stow(vec![Fp::ZERO].into()),
-                },
-                now,
-            )
-    }
-
-    fn upload_of(driver: u8, nonce: usize) -> Manifest {
-        Manifest { driver: PublicKey([driver; 32]), nonce: (nonce as u128).to_le_bytes(), ..rivals(1).remove(0) }
-    }
-
-    /// Offers an upload's next pieces, so many at most. Says whether it is then whole.
-    fn send(pool: &mut Pool, manifest: &Manifest, elements: usize, most: usize, now: Instant) -> bool {
-        let mut pieces = (pool.pieces(manifest)..elements.div_ceil(PIECE)).take(most);
-        pieces.all(|piece| offer_piece(pool, manifest, piece, elements, now));
-        pool.fate(manifest, now) == Fate::Held
-    }
-
-    /// For how many seconds an honest upload waits. Its driver tries every tenth, and the others act in each, before it.
-    fn wait(elements: usize, mut others: impl FnMut(&mut Pool, usize, Instant)) -> usize {
-        let (mut pool, start) = (Pool::default(), Instant::now());
-        let is_held = |&second: &usize| {
-            let now = start + Duration::from_secs(second as u64);
-            pool.prune(now, |_, _| false);
-            others(&mut pool, second, now);
-            second % 10 == 5 && send(&mut pool, &upload_of(200, 0), elements, usize::MAX, now)
-        };
-        (0..36_000).find(is_held).expect("the upload waits for ever") - 5
-    }
-
-    #[test]
-    fn the_first_of_any_number_of_rivals_gets_in_but_none_leaves_while_a_plan_may_name_it() {
-        let (mut pool, now, rivals) = (Pool::default(), Instant::now(), rivals(100));
-        assert_eq!(rivals.iter().filter(|rival| offer(&mut pool, rival, 1, now)).count(), DRIVERS_UPLOADS_AT_MOST);
-        assert_eq!((pool.on_offer(now).count(), pool.whole().count()), (0, DRIVERS_UPLOADS_AT_MOST));
-        let now = now + AFTERLIFE;
-        assert!(offer(&mut pool, &rivals[99], 1, now));
-        assert_eq!(rivals[..99].iter().filter(|rival| offer(&mut pool, rival, 1, now)).count(), DRIVERS_UPLOADS - 1);
-    }
-
-    #[test]
-    fn a_long_upload_that_is_still_arriving_makes_way_at_once() {
-        let (mut pool, now, rivals) = (Pool::default(), Instant::now(), rivals(2));
-        assert_eq!([0, 1, 0].map(|at| offer(&mut pool, &rivals[at], DRIVERS_ELEMENTS, now)), [true, true, false]);
-        assert_eq!([0, 1].map(|at| pool.pieces(&rivals[at])), [0, 1]);
-    }
-
-    #[test]
-    fn a_driver_cannot_keep_reserving_room_for_uploads_that_it_never_ends() {
-        let begin = |pool: &mut Pool, _, now| {
-            (0..20).for_each(|driver| _ = offer(pool, &upload_of(driver, 0), LARGE_ROOM, now));
-        };
-        assert_eq!(wait(LARGE_ROOM / 2, begin), 0);
-    }
-
-    #[test]
-    fn nor_can_it_keep_the_room_by_sending_a_piece_a_minute() {
-        let drip = |pool: &mut Pool, second: usize, now| {
-            _ = send(pool, &upload_of(0, 0), LARGE_ROOM, second.is_multiple_of(59).into(), now);
-        };
-        assert_eq!(wait(LARGE_ROOM / 2, drip), 0);
-        // The longest needs all the room, and so waits until the other has ended.
-        assert!(wait(LARGE_ROOM, drip) <= 130 * 60);
-        // One that comes when too little is left waits a minute for each piece of its own, at most.
-        let late = |pool: &mut Pool, second: usize, now| {
-            let pieces = if second == 0 { 125 } else { second.is_multiple_of(59).into() };
-            _ = send(pool, &upload_of(0, 0), LARGE_ROOM, pieces, now);
-        };
-        assert!(wait(4 * PIECE, late) <= 5 * 60);
-    }
-
-    #[test]
-    fn drivers_who_fill_the_long_room_by_turns_keep_an_upload_waiting_for_one_turn() {
-        let fill = |pool: &mut Pool, second: usize, now| {
-            let turn = second / 50;
-            _ = send(pool, &upload_of(turn as u8 % 20, turn), LARGE_ROOM, usize::MAX, now);
-        };
-        assert!(wait(LARGE_ROOM / 2, fill) <= 80);
-    }
-
-    #[test]
-    fn drivers_who_keep_the_short_room_full_keep_an_upload_waiting_only_while_they_are_ahead_of_it() {
-        let squat = |pool: &mut Pool, _, now| {
-            for upload in (0..64).map(|at| upload_of(at as u8 % 16, at)) {
-                pool.revive(&upload, now);
-                offer(pool, &upload, PIECE, now);
-            }
-        };
-        assert!(wait(1000, squat) <= 150);
-    }
-
-    #[test]
-    fn of_two_uploads_that_each_need_all_the_room_the_first_ends() {
-        let (mut pool, now, uploads) = (Pool::default(), Instant::now(), [0, 1].map(|driver| upload_of(driver, 0)));
-        (0..128).for_each(|_| uploads.iter().for_each(|upload| _ = send(&mut pool, upload, LARGE_ROOM, 1, now)));
-        assert_eq!(uploads.map(|upload| pool.pieces(&upload)), [128, 0]);
-    }
-
-    #[test]
-    fn a_slow_upload_that_keeps_nobody_waiting_may_take_hours() {
-        let (mut pool, mut now, manifest) = (Pool::default(), Instant::now(), &rivals(1)[0]);
-        for piece in 0..128 {
-            assert!(offer_piece(&mut pool, manifest, piece, 1 << 26, now));
-            now += 10 * LIFE;
-            pool.prune(now, |_, _| false);
-        }
-        // The other members have only now got their last pieces.
-        assert_eq!((pool.is_busy(now), pool.revive(manifest, now)), (false, true));
-        assert_eq!((pool.fate(manifest, now), pool.on_offer(now).count()), (Fate::Held, 0));
-        pool.whole().for_each(|pooled| pooled.pass(now));
-        assert_eq!((pool.fate(manifest, now), pool.on_offer(now).count()), (Fate::Held, 1));
-        pool.prune(now + KEPT, |_, _| false);
-        assert!(pool.is_empty());
-    }
-
-    #[test]
-    fn invalid_uploads_take_their_drivers_others_with_them_until_the_quota_recovers() {
-        let (mut pool, now, rivals) = (Pool::default(), Instant::now(), rivals(5));
-        assert!(rivals[..4].iter().all(|rival| offer(&mut pool, rival, 1, now)));
-        for invalid in Vec::from_iter(pool.whole().take(3).cloned()) {
-            assert!(pool.on_offer(now).count() > 0);
-            (0..2).for_each(|_| pool.refuse(&invalid, Refusal::Invalid, now));
-        }
-        assert_eq!(
-            (pool.on_offer(now).count(), pool.fate(&rivals[4], now)),
-            (0, Fate::Refused(Refusal::TooManyInvalid))
-        );
-        let now = now + Duration::from_hours(1);
-        assert!(offer(&mut pool, &rivals[4], 1, now));
-    }
-}
+mod tests;
