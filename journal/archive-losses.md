@@ -60,7 +60,7 @@ withdrawal could also be logged just after it. A withdrawal now spends the next 
 ## Drivers whose batches were given up
 
 Their later trips may be the lost ones, so they must not count towards the ten. Only the records said who they were, and those end at the boundary. A flag in the directory would cost each job a look-up for each driver.
-So the retirement names them, up to 1,024. Beyond that, two answers differ by a newcomer only if all of them send just what they lost, which is [the argument](bugs/D13-lost-trips-count-as-new.md) for large pools too.
+So the retirement names them, up to 1,024. Beyond that, two answers differ by a newcomer only if all of them send just what they lost, which is [the argument](bugs/D13-lost-trips-count-as-new.md) for large pools too. It was wrong, and rules 5 name 65,536.
 
 ## Waits that had no end
 

@@ -1,6 +1,6 @@
 # D15. Exclusions that changed nothing counted towards the ten
 
-**Status:** fixed, but for revocations of drivers with no trips in a large or upgraded pool
+**Status:** fixed for drivers with no trips. It is open for drivers whose trips no version has had
 
 **Found by.** A test of withdrawals beside revocations, without editions.
 
@@ -26,9 +26,17 @@ Rules 4 keep that number while the withdrawal waits, and ask at each count wheth
 | They never count | Ten drivers who send rubbish would stay in every answer for a month |
 | Keep the table where there are editions too | Written first. It broke the test of the state's size, and gains nothing: the next edition waits for ten contributors |
 
-**What is left.** A revocation counts whenever the state cannot know: in a larger pool, or for a driver who has saved nothing since the switch to rules 4, while any batch from before it is left. That takes a majority of the groups.
+**Where the state cannot know.** Rules 4 counted a revocation in a larger pool, or of a driver who had saved nothing since their switch, and a withdrawal that waited at that switch.
+Every way above tried to learn whether the driver has trips. But cover is wanted only so that two versions differ by ten drivers, and new uploads do that as well.
+So under rules 5 such an exclusion counts only once ten drivers who are not waiting have uploaded since the last version. The batch that brings the tenth gives effect to all, before it admits any job.
+A large pool gets there in moments, and the state keeps nothing more. A filter like [D13's](D13-lost-trips-count-as-new.md) would not do, since here its errors would count a driver who has nothing.
 
-**Tests.** `drivers_who_are_left_out_already_are_no_cover_for_a_withdrawal` in the ledger's `exclusions.rs`, and its `cover.rs`, of which three failed without the second fix, and one is an expected failure.
+**What is left.** Found by reading, while making that fix. After a version, ten drivers upload, and nine of them and one earlier driver withdraw. The next version differs from it by two drivers.
+Not counting the nine would hold their withdrawals until a version had published their trips. Taking them off the count of contributors would hold jobs where only the first twenty are known by name. Neither was built.
+With editions they are taken off. Without, an analyst needs no such help to read a trip.
 
-**Cost.** Such an exclusion may wait longer, up to the month. That includes the revocation of a driver who withdrew and then uploaded again, and the exclusion of one whose named batch is lost while others are not.
-Without editions the state grows by 16 bytes a driver, up to 16 kB.
+**Tests.** `drivers_who_are_left_out_already_are_no_cover_for_a_withdrawal` in the ledger's `exclusions.rs`, and its `cover.rs`, of which one is an expected failure.
+The earlier such test made no version first, so that nothing could be subtracted. Its successor makes one, in three kinds of pool.
+
+**Cost.** Such an exclusion may wait longer, up to the month. That includes the revocation of a driver who withdrew and then uploaded again, the exclusion of one whose named batch is lost while others are not,
+and revocations in a large pool to which nobody uploads. Without editions the state grows by 16 bytes a driver, up to 16 kB.

@@ -26,7 +26,8 @@ Four things took a second thought.
 - **A sample's hold is marked, and not deleted.** What a job counts must never change once it is admitted, so one that came in between still sees the hold.
 - **A cancelled study gives nothing back,** as before. Its analyst chose that.
 
-**What is left.** A study that had opened a round before the switch keeps its uploads, since those bits are public. The guide to upgrading now says to let running studies end first.
+**What is left.** A study that had opened a round before the switch keeps its uploads, since those bits are public. A second look found no way round. Those bits say which atoms have ten drivers, the old audit may have let later rounds be opened too, and a second study is audited alone.
+To audit it after the first would take the old audit, which the switch was made to end. The guide to upgrading now says to let running studies end first.
 For a study of earlier rules the size of what was used up before it is not on record, and a lower bound stands in. That only makes `--explain` hopeful: the committee counts by position.
 
 **Tests.** `rules/samples/returns.rs`, and `a_study_that_later_rules_refuse_leaves_its_uploads_to_the_next` on a network that the third release recorded.

@@ -223,5 +223,15 @@ features! {
         Deferrals,
         /// A handoff's progress is weighed by its batches' sizes.
         WeighedHandoffs,
+        /// A pool of any size remembers who may send lost trips again.
+        LargePools,
+        /// An exclusion that may leave out nothing hides others only beside new drivers' uploads.
+        SureCover,
+        /// `saved_at` allows for slow clocks at the outset that were put right in steps.
+        SteppedClocks,
+        /// Nor does Seat pass over a committee that has only to catch up after a stuck handoff has been drawn again.
+        PatientRedraws,
+        /// A pack that was begun before a draw can be finished until Seat.
+        LatePacks,
     }
 }

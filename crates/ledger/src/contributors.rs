@@ -56,6 +56,11 @@ impl Contributors {
         self.others.fill(0);
     }
 
+    /// Those who are remembered by their pseudonyms.
+    pub fn named(&self) -> impl Iterator<Item = PublicKey> {
+        self.first.iter().copied()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.count() == 0
     }

@@ -44,21 +44,23 @@ impl Cover {
         self.named.retain(|(driver, _), _| is_pending(driver));
     }
 
-    /// Whether a withdrawal from some position on is cover. Of one from before rules 4 it is known only that its batch was saved.
-    pub fn has_withdrawal(&self, partition: &Partition, driver: PublicKey, first: Position) -> bool {
+    /// Whether a withdrawal from some position on is cover, if that is known. One of archived uploads names no batch, and begins with
+    /// trips. Of one from before rules 4 it is known only that its batch was saved.
+    pub fn has_withdrawal(&self, partition: &Partition, driver: PublicKey, first: Position) -> Option<bool> {
         match self.named.get(&(driver, first)) {
-            Some(batch) => batch.is_some_and(|batch| !partition.lost.contains(batch)),
-            None => partition.lost.is_empty(),
+            Some(batch) => Some(batch.is_some_and(|batch| !partition.lost.contains(batch))),
+            None if !partition.lost.is_empty() => Some(false),
+            None => (Some(first) <= partition.keyed_until()).then_some(true),
         }
     }
 
-    /// Whether a driver's revocation is. Where nothing says whose the batches are, it is if any is left.
-    pub fn has_revocation(&self, partition: &Partition, driver: &PublicKey) -> bool {
+    /// Whether a driver's revocation is, likewise. Where nothing says whose the batches are, it is not once none is left.
+    pub fn has_revocation(&self, partition: &Partition, driver: &PublicKey) -> Option<bool> {
         let batches = match self.last.as_ref().map(|last| last.get(&Span::locate(driver))) {
-            Some(Some(&batch)) => batch..batch + 1,
+            Some(Some(&batch)) => return Some(!partition.lost.contains(batch)),
             Some(None) => 0..self.earlier.min(partition.extent.batches),
             None => 0..partition.extent.batches,
         };
-        !Ranges::from(batches).without(&partition.lost).is_empty()
+        Ranges::from(batches).without(&partition.lost).is_empty().then_some(false)
     }
 }

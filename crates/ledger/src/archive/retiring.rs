@@ -35,8 +35,13 @@ pub struct Retirement {
 }
 
 impl Retirement {
-    /// Two answers differ by a newcomer only if all of those drivers send just what was lost, so the state can do without any more.
-    pub const MOST_BEREFT: usize = crate::uploaders::MOST;
+    /// They take half of the longest entry.
+    pub const MOST_BEREFT: usize = 1 << 16;
+
+    /// The same under any rules.
+    fn most_bereft(rules: Rules) -> usize {
+        if rules.has(crate::Feature::LargePools) { Self::MOST_BEREFT } else { crate::uploaders::MOST }
+    }
 }
 
 impl Statement for Retirement {
@@ -169,8 +174,8 @@ impl Partition {
         let position = self.position_after(last.ok_or(Rejection::Outdated)?);
         let signers = attested.verify(network, &self.committee, self.committee.quorum())?;
         let holders = self.holders_of(due.table.number()).among(roster.serving(&self.committee));
-        let is_within =
-            boundary.extent.each(self.extent, u64::min) == boundary.extent && bereft.len() <= Retirement::MOST_BEREFT;
+        let is_within = boundary.extent.each(self.extent, u64::min) == boundary.extent
+            && bereft.len() <= Retirement::most_bereft(network.rules);
         if !boundary.records.is_well_formed() || !is_within || boundary.position != position {
             Err(Rejection::Malformed)
         } else if holders.among(signers).count() < self.committee.quorum() {

@@ -1,5 +1,6 @@
 //! What exclusions do to the partitions and the jobs.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
@@ -17,7 +18,9 @@ impl State {
     /// Whether a driver's later trips may be ones that an earlier version had, since it has withdrawn some, or its partition has lost
     /// everything. Only the records tell whose trips any other loss took.
     pub fn may_repeat(&self, version: Position, driver: &PublicKey) -> bool {
-        self.exclusions.has_withdrawn(version, driver) || self.extension.third.uploaders.is_forgotten(version, driver)
+        self.exclusions.has_withdrawn(version, driver)
+            || self.extension.third.uploaders.is_forgotten(version, driver)
+            || self.fifth.uploaders.is_forgotten(version, driver)
     }
 
     /// An edition waits for drivers who will be new in it. Made for any others, it would have every cell withheld.
@@ -38,11 +41,22 @@ impl State {
 
     /// How many of the drivers whose exclusions wait hide each other.
     pub fn crowd(&self, network: &Network) -> usize {
+        self.crowd_beside(network, &[])
+    }
+
+    /// The same once some more drivers have contributed. One who may have no trips counts only if the next version will differ from
+    /// the last by enough other drivers' uploads in any case.
+    fn crowd_beside(&self, network: &Network, coming: &[Contributor]) -> usize {
+        let contributors = self.jobs.contributors().take(1).flat_map(Contributors::named);
+        let others = BTreeSet::from_iter(contributors.chain(coming.iter().map(|it| it.driver)));
+        let may_guess = !self.has(Feature::SureCover)
+            || others.difference(self.exclusions.pending()).count() >= network.parameters().version_gap as usize;
         let has_trips = |driver: &PublicKey, ground, first| {
-            self.partition_of(driver).is_ok_and(|partition| match ground {
+            let known = self.partition_of(driver).map_or(Some(false), |partition| match ground {
                 Ground::Revoked => self.fourth.cover.has_revocation(partition, driver),
                 _ => self.fourth.cover.has_withdrawal(partition, *driver, first),
-            })
+            });
+            known.unwrap_or(may_guess)
         };
         self.exclusions
             .crowd(self.rules(), |driver, ground, first| !self.needs_cover(network) || has_trips(driver, ground, first))
@@ -56,7 +70,11 @@ impl State {
     /// Gives effect to the exclusions that wait, if their time has come.
     fn settle(&mut self, network: &Network, now: Moment) {
         let is_a_crowd = self.crowd(network) >= network.parameters().version_gap as usize;
-        let (at, believed) = (self.next(), self.believed(now));
+        self.give_effect(network, self.believed(now), is_a_crowd);
+    }
+
+    fn give_effect(&mut self, network: &Network, believed: Option<Moment>, is_a_crowd: bool) {
+        let at = self.next();
         Arc::make_mut(&mut self.exclusions).settle(at, believed, is_a_crowd);
         if self.needs_cover(network) {
             Arc::make_mut(&mut self.fourth.cover).retain(|driver| self.exclusions.pending().contains(driver));
@@ -172,6 +190,7 @@ impl State {
         // No record is left to tell whose they were.
         if (first_kept.is_none() || were_archived) && self.has(Feature::Uploaders) {
             Arc::make_mut(&mut self.extension.third.uploaders).forget(at, range);
+            Arc::make_mut(&mut self.fifth.uploaders).forget(at, range);
             Arc::make_mut(&mut self.jobs).contributors_mut().for_each(Contributors::forget_others);
         }
         Arc::make_mut(&mut self.exclusions).lose(at, id, batches.clone(), first_saved);
@@ -186,7 +205,10 @@ impl State {
         let drivers = batch.uploads.iter().filter(|it| !(takes_empty && it.runs.is_empty())).map(|it| it.driver);
         for driver in drivers.clone() {
             if self.has(Feature::Uploaders) && network.parameters().has_editions() {
-                Arc::make_mut(&mut self.extension.third.uploaders).note(&driver);
+                let unlisted = Arc::make_mut(&mut self.extension.third.uploaders).note(&driver);
+                if self.has(Feature::LargePools) {
+                    unlisted.into_iter().for_each(|place| Arc::make_mut(&mut self.fifth.uploaders).note(place));
+                }
             }
             if self.needs_cover(network) {
                 let number = self.partitions[batch.partition.0 as usize].extent.batches - 1;
@@ -197,7 +219,15 @@ impl State {
             }
         }
         let contributor = |driver| Contributor { driver, counts: self.counts(network, &driver) };
-        drivers.filter(|driver| !self.exclusions.excludes(at, driver, at)).map(contributor).collect()
+        let counted = Vec::from_iter(drivers.filter(|it| !self.exclusions.excludes(at, it, at)).map(contributor));
+        // These may admit a job, whose version must have the exclusions that they hide.
+        if self.has(Feature::SureCover)
+            && self.needs_cover(network)
+            && self.crowd_beside(network, &counted) >= network.parameters().version_gap as usize
+        {
+            self.give_effect(network, None, true);
+        }
+        counted
     }
 
     pub(super) fn recount_contributors(&mut self, network: &Network) {

@@ -22,6 +22,8 @@ pub(crate) struct Fifth {
     pub returns: super::returning::Returns,
     /// The standing study of each run that has held a sample, by the run's version.
     pub sampled_runs: Arc<std::collections::BTreeMap<crate::Position, crate::JobId>>,
+    /// Only where there are editions, and the pool is too large to list its drivers.
+    pub uploaders: Arc<crate::uploaders::Sketch>,
 }
 
 impl State {

@@ -207,8 +207,9 @@ fn the_state_does_not_grow_with_drivers_or_with_a_fickle_member() {
     let (_, last) = log.state.unconfirmed(History::Partition(FIRST)).last().unwrap();
     // The bits that count the drivers of samples take as much for one driver as for any number.
     let (size, of_samples) = (borsh::object_length(&log.state).unwrap(), 32 * 64 + 16);
-    // The section of rules 5 takes two bytes, and the sizes of 32 stretches however many batches those have.
-    assert!(size - borsh::object_length(last).unwrap() - of_samples - 2 - (4 + 32 * 16) < 4286);
+    // So do the sketch of all drivers and the sizes of 32 stretches, in the section of rules 5.
+    let of_rules_5 = 64 + (16 << 10) + (4 + 32 * 16);
+    assert!(size - borsh::object_length(last).unwrap() - of_samples - of_rules_5 < 4286);
     assert_eq!(holders(&log), [0, 1, 2]);
 }
 

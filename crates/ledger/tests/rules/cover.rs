@@ -2,7 +2,7 @@
 
 use ledgerline_ledger::*;
 
-use crate::exclusions::{driver, exclude, give_up, is_excluded, lose, withdraw};
+use crate::exclusions::{ask, driver, exclude, give_up, is_excluded, lose, withdraw};
 use crate::fixture::*;
 use crate::resolutions::resolve;
 
@@ -91,7 +91,7 @@ fn exclusions_and_trips_from_before_the_switch_are_cover_until_they_are_lost() {
 }
 
 fn large_pool() -> (Log, Position) {
-    let mut log = founded_under(4);
+    let mut log = founded_under(5);
     let saved = Vec::from_iter((0..17).map(|batch| log.save(64 * batch..64 * (batch + 1), ALL)));
     (log, saved[0])
 }
@@ -103,16 +103,80 @@ fn revocations_take_effect_in_a_pool_that_is_too_large_to_know_its_drivers() {
     assert!(is_excluded(&log, 0, saved));
 }
 
+/// Pools whose state does not know who has trips, each with an answered version, and drivers 0 to 8 in one batch that is kept.
+fn unknowing_pools() -> [(Log, Position); 3] {
+    let (mut large_with_a_loss, saved) = large_pool();
+    lose(&mut large_with_a_loss, &[0, 1, 2], (1..17).into());
+    give_up(&mut large_with_a_loss, 1..17).unwrap();
+    let mut upgraded = founded_under(3);
+    let old = upgraded.save(0..9, ALL);
+    upgraded.switch_to(5);
+    [large_pool(), (large_with_a_loss, saved), (upgraded, old)].map(|(mut log, saved)| {
+        ask(&mut log, None, true).unwrap();
+        (log, saved)
+    })
+}
+
+#[test]
+fn revoked_drivers_who_may_have_no_trips_are_no_cover() {
+    for (mut log, saved) in unknowing_pools() {
+        [100, 5000].into_iter().for_each(|who| REVOKE(&mut log, who, saved));
+        three_more_are_needed(&mut log, saved);
+    }
+}
+
+#[test]
+fn nor_is_the_withdrawal_of_an_empty_upload_that_waited_at_the_switch() {
+    let mut log = founded_under(3);
+    let (kept, mut empty) = (log.save(3..9, ALL), log.batch(0..2));
+    empty.uploads.iter_mut().for_each(|upload| upload.runs.clear());
+    let empty = log.apply(&Entry::Batch(log.date(FIRST, ALL, empty))).unwrap();
+    ask(&mut log, None, false).unwrap();
+    (0..2).for_each(|who| WITHDRAW(&mut log, who, empty));
+    log.switch_to(5);
+    three_more_are_needed(&mut log, kept);
+}
+
+#[test]
+fn they_take_effect_in_the_first_version_that_has_enough_other_drivers_uploads() {
+    for (mut log, saved) in unknowing_pools() {
+        log.save(6000..6001, ALL);
+        let (job, _) = ask(&mut log, None, true).unwrap();
+        (0..3).for_each(|who| REVOKE(&mut log, who, saved));
+        log.save(6001..6002, ALL);
+        assert!(!is_excluded(&log, 0, saved));
+        log.save(6002..6003, ALL);
+        let version = log.admitted(job).unwrap().position;
+        assert!(log.state.exclusions().excludes(version, &driver(0), saved));
+    }
+}
+
+#[test]
+fn uploads_of_the_drivers_who_wait_are_not_among_those() {
+    for (mut log, saved) in unknowing_pools() {
+        log.save(6000..6001, ALL);
+        (5000..5002).for_each(|who| REVOKE(&mut log, who, saved));
+        withdraw(&mut log, 0, saved);
+        log.save(6001..6002, ALL);
+        log.save(0..1, ALL);
+        assert!(!is_excluded(&log, 0, saved));
+    }
+}
+
 mod open_bugs {
     use super::*;
 
     /// D15.
     #[test]
-    #[should_panic(expected = "two versions differ by one driver")]
-    fn revoked_drivers_who_saved_nothing_are_no_cover_in_a_large_pool() {
-        let (mut log, saved) = large_pool();
-        (5000..5002).for_each(|who| REVOKE(&mut log, who, saved));
-        withdraw(&mut log, 0, saved);
-        assert!(!is_excluded(&log, 0, saved), "two versions differ by one driver");
+    #[should_panic(expected = "two versions differ by two drivers")]
+    fn drivers_whose_trips_no_version_has_had_are_no_cover() {
+        let mut log = founded_under(5);
+        let old = log.save(0..9, ALL);
+        ask(&mut log, None, false).unwrap();
+        let new = log.save(10..13, ALL);
+        (10..12).for_each(|who| WITHDRAW(&mut log, who, new));
+        withdraw(&mut log, 0, old);
+        let (job, _) = ask(&mut log, None, false).unwrap();
+        assert!(log.admitted(job).is_none() || !is_excluded(&log, 0, old), "two versions differ by two drivers");
     }
 }

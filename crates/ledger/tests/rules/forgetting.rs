@@ -105,6 +105,85 @@ fn the_drivers_of_a_partition_that_has_lost_everything_are_never_new_again() {
     );
 }
 
+const LARGE: u32 = 1200;
+
+fn contribute_all(log: &mut Log) {
+    (0..LARGE).step_by(60).for_each(|first| _ = log.contribute(first..first + 60));
+}
+
+fn under(rules: u16) -> Log {
+    let network =
+        Network::founded_under(founded().network.charter().clone(), Rules(rules)).unwrap().under(Rules(rules));
+    Log { state: State::founding(&network), network, ..Log::empty(4, 0) }.filled()
+}
+
+/// One with an edition.
+fn large_pool(rules: u16) -> Log {
+    let mut log = under(rules);
+    contribute_all(&mut log);
+    log.ask(0, Rates);
+    log
+}
+
+fn lose_everything(log: &mut Log) {
+    crate::heirs::own_up_to_empty_disks(log);
+    let all = log.first().forgotten.count()..log.first().extent.batches;
+    crate::exclusions::exclude(log, crate::exclusions::lost(log, 3, all), 3).unwrap();
+}
+
+/// Returns a job that waits for more.
+fn send_again_beside_one_newcomer(log: &mut Log) -> JobId {
+    contribute_all(log);
+    log.contribute(2000..2001);
+    let (job, _) = crate::exclusions::ask(log, None, true).unwrap();
+    log.let_pass(61);
+    assert!(log.admitted(job).is_none(), "two editions differ by one driver");
+    job
+}
+
+fn repeaters(log: &Log, at: Position, drivers: std::ops::Range<u32>) -> usize {
+    drivers.filter(|&it| log.state.may_repeat(at, &crate::exclusions::driver(it))).count()
+}
+
+#[test]
+fn uploads_that_a_large_pool_has_lost_are_not_new_when_they_are_sent_again_and_newcomers_are() {
+    let mut log = large_pool(5);
+    let before = log.state.position();
+    lose_everything(&mut log);
+    let job = send_again_beside_one_newcomer(&mut log);
+    log.contribute(2001..2005);
+    let after = log.admitted(job).unwrap().position;
+    assert_eq!([before, after].map(|at| repeaters(&log, at, 0..LARGE)), [0, LARGE as usize]);
+    assert!(repeaters(&log, after, 2000..12_000) < 150);
+
+    assert_eq!(repeaters(&log, after, 2000..2005), 0);
+    lose_everything(&mut log);
+    assert_eq!(repeaters(&log, log.state.position(), 2000..2005), 5);
+}
+
+#[test]
+fn a_pool_that_grows_large_after_the_switch_remembers_its_earlier_drivers_too() {
+    let mut log = under(4);
+    log.contribute(5000..5060);
+    log.switch_to(5);
+    contribute_all(&mut log);
+    lose_everything(&mut log);
+    assert_eq!(repeaters(&log, log.state.position(), 5000..5060), 60);
+}
+
+/// So no rule can tell the resent uploads of the first open bug below from newcomers'.
+#[test]
+fn a_decree_leaves_the_same_state_whatever_it_has_dropped() {
+    let states = [0, 60].map(|dropped| {
+        let mut log = founded();
+        let kept = log.state.clone();
+        log.contribute(8..9 + dropped);
+        restart(&mut log, &kept, 1);
+        log.state
+    });
+    assert_eq!(states[0], states[1]);
+}
+
 mod open_bugs {
     use super::*;
 
@@ -123,22 +202,13 @@ mod open_bugs {
         assert!(log.admitted(job).is_none(), "two editions differ by one driver");
     }
 
-    /// D13. The state remembers no more than 1,024 drivers.
+    /// D13. Earlier rules kept no trace of them.
     #[test]
     #[should_panic(expected = "two editions differ by one driver")]
-    fn uploads_that_a_large_pool_has_lost_are_not_new_when_they_are_sent_again() {
-        let mut log = founded();
-        let send = |log: &mut Log| (0..17).for_each(|batch| _ = log.contribute(8 + 60 * batch..68 + 60 * batch));
-        send(&mut log);
-        log.ask(0, Rates);
-        crate::heirs::own_up_to_empty_disks(&mut log);
-        let all = crate::exclusions::lost(&log, 3, 0..18);
-        crate::exclusions::exclude(&mut log, all, 3).unwrap();
-        send(&mut log);
-        log.contribute(0..8);
-        log.contribute(2000..2001);
-        let (job, _) = crate::exclusions::ask(&mut log, None, true).unwrap();
-        log.let_pass(61);
-        assert!(log.admitted(job).is_none(), "two editions differ by one driver");
+    fn nor_are_those_that_a_large_pool_had_before_rules_5() {
+        let mut log = large_pool(4);
+        log.switch_to(5);
+        lose_everything(&mut log);
+        send_again_beside_one_newcomer(&mut log);
     }
 }

@@ -454,44 +454,33 @@ fn a_petition_for_an_unreadable_object_counts_only_with_a_quorums_fresh_word_on_
     assert_eq!(log.apply(&kept_back.into()), Err(Rejection::Repeated));
 }
 
-mod open_bugs {
-    use super::*;
+#[test]
+fn a_retirement_can_name_all_the_drivers_whose_batches_were_given_up() {
+    let (mut log, _) = ripe();
+    let bereft = (0..5000).map(|it| Span::locate(&driver(it))).collect();
+    _ = log.retire_on(Retirement { bereft, ..log.word(2) }, ALL);
+    assert!((0..5000).all(|it| log.state.may_repeat(log.state.position(), &driver(it))), "some of them count as new");
+}
 
-    /// D13. Members name the first 1,024, and the records that name the rest end at the boundary.
-    #[test]
-    #[should_panic(expected = "some of them count as new")]
-    fn a_retirement_can_name_all_the_drivers_whose_batches_were_given_up() {
-        let (mut log, _) = ripe();
-        let bereft = (0..1100).map(|it| Span::locate(&driver(it))).collect();
-        _ = log.retire_on(Retirement { bereft, ..log.word(2) }, ALL);
-        assert!(
-            (0..1100).all(|it| log.state.may_repeat(log.state.position(), &driver(it))),
-            "some of them count as new"
-        );
-    }
+/// Whether the driver of a retired object counts as new once that is given up, in a pool with so many more.
+fn is_new_again(others: u32) -> bool {
+    let mut charter = charter(4, 3);
+    charter.parameters.edition_ms = 3_600_000;
+    let mut log = Log::founded_on(charter);
+    (0..5).for_each(|driver| _ = log.save(driver..driver + 1, ALL));
+    log.archive_on(Archiving { indexed_rows: Some(8), after_ms: 0 }).unwrap();
+    log.archive_until(2);
+    log.hand_on();
+    log.count(2);
+    log.retire(2).unwrap();
+    (5..5 + others).step_by(60).for_each(|first| _ = log.save(first..first + 60, ALL));
+    let target = Target::Unreadable { partition: FIRST, begun_ms: log.now.time_ms, batches: (0..2).into() };
+    let at = exclude(&mut log, target, 3).unwrap();
+    !log.state.may_repeat(at, &driver(0))
+}
 
-    /// Whether the driver of a retired object counts as new once that is given up, in a pool with so many more.
-    fn is_new_again(others: u32) -> bool {
-        let mut charter = charter(4, 3);
-        charter.parameters.edition_ms = 3_600_000;
-        let mut log = Log::founded_on(charter);
-        (0..5).for_each(|driver| _ = log.save(driver..driver + 1, ALL));
-        log.archive_on(Archiving { indexed_rows: Some(8), after_ms: 0 }).unwrap();
-        log.archive_until(2);
-        log.hand_on();
-        log.count(2);
-        log.retire(2).unwrap();
-        (5..5 + others).step_by(60).for_each(|first| _ = log.save(first..first + 60, ALL));
-        let target = Target::Unreadable { partition: FIRST, begun_ms: log.now.time_ms, batches: (0..2).into() };
-        let at = exclude(&mut log, target, 3).unwrap();
-        !log.state.may_repeat(at, &driver(0))
-    }
-
-    /// D13. The object alone said whose its trips were.
-    #[test]
-    #[should_panic(expected = "its trips count as new")]
-    fn the_drivers_of_a_retired_object_that_a_large_pool_gives_up_are_never_new_again() {
-        assert!(!is_new_again(960));
-        assert!(!is_new_again(1080), "its trips count as new");
-    }
+#[test]
+fn the_drivers_of_a_retired_object_that_a_large_pool_gives_up_are_never_new_again() {
+    assert!(!is_new_again(960));
+    assert!(!is_new_again(1080), "its trips count as new");
 }

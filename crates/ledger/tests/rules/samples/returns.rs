@@ -20,7 +20,7 @@ impl Log {
         self.apply(&Entry::Milestone(self.at_home(Milestone { job, round: 0, progress: vec![1] }))).unwrap();
     }
 
-    fn switch_to(&mut self, rules: u16) {
+    pub fn switch_to(&mut self, rules: u16) {
         resolve(self, Resolution::Upgrade { rules: Rules(rules), not_before_ms: 0 }, &[0, 1, 2]).unwrap();
         self.network = self.network.clone().under(Rules(rules));
     }
