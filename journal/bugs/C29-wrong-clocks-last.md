@@ -27,6 +27,11 @@ A job's charge goes by the days as first noted.
 So a step back of 15 hours or more, to before every noted day, is now [believed](C38-wrong-clocks-at-the-switch.md) once a trip has been saved two dates later. If the clocks were slow after all, the jump that puts them right undoes it.
 Nothing untried was found for the rest. A month's leap that stands for a day has the blocks of an outage, and waiting longer for one only moves the limit, at every real outage's cost. The draws' beacon is the council's own, so it has no time to offer.
 
+**Tried again for rules 5.** Answers on a version that was made under wrong clocks are now [marked](C38-wrong-clocks-at-the-switch.md) once those are put right.
+Never counting a leap was tried. Clocks that stay a month ahead then ended no wait too soon. But five tests of waits that must end failed, among them that of a month's outage.
+No rule can serve both, since their blocks are the same until the wait must end or not. So one of two promises gives way: that a lone withdrawal waits a month, or that it waits no longer.
+It stays as it was, since volunteers who leave a quorum's clocks a month wrong for a day seem rarer than outages.
+
 **Tests.** The ledger's `dating.rs`, which also has expected failures for what is left, and the case `clocks_put_right` on real nodes.
 
 **Cost.** 24 bytes of state for each jump or long outage. After an outage of two days, a wait that has run out lasts one more day.

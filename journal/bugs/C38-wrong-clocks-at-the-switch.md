@@ -32,10 +32,16 @@ So the fix stores nothing, and a network that the third release misdated is put 
 **A wrong guess.** The first tests let time pass in blocks six minutes apart, as the older ones do. Any step over a minute uses up what the log's clock is ahead by, so three such days had hidden the evidence.
 A real log makes a block every eight seconds at least. The tests now use steps of a minute.
 
-**Left.** Slow clocks that are put right in several steps, or in an outage of more than a tenth of their error. Clocks that were a day fast, from before an upload of rules 2 until after the switch.
-The blocks are those of outages, or of clocks that fall behind. Answers that the third release gave meanwhile stay as they were, with no warning.
+**In steps.** Rules 5 join steps forward that are within half an hour of each other, and test their sum like one jump. Steps that are further apart have the blocks of short outages, and an older test holds three of those, an hour apart, to change nothing.
 
-**Tests.** The ledger's `outset.rs` plays each history three ways: switched by this release, by the third and upgraded later, and by the third and upgraded at once. Seven of its tests failed without the fix, and two hold it back from right days.
+**Answers that said nothing.** A version keeps its days, since members and later readers must agree on it. But the log often learns better. `State::doubts_days` sets what an answer's bounds chose against what they would choose now,
+and against each spell that fits the blocks without being the likelier history. If any differs, the answer has `may_be_misdated`, in the command, Python and the page. That holds for wrong clocks at any time, and under any rules.
+It mends no answer. It may also mark a right one, since the state does not know which stretches of a spell had a batch.
+
+**Left.** Slow clocks that are put right in steps over half an hour apart, or in an outage of more than a tenth of their error. Clocks that were a day fast, from before an upload of rules 2 until after the switch.
+The blocks are those of outages, or of clocks that fall behind, so whichever day is given is wrong in one history. The tests have each of these marked.
+
+**Tests.** The ledger's `outset.rs` plays each history three ways: switched by this release, by the third and upgraded later, and by the third and upgraded at once. Seven of its tests failed without the fix, and two hold it back from right days. The last three are of steps, and of the mark.
 Eight histories were also played once on real nodes of all four releases, with shifted clocks, and gave the true counts.
 
 **Cost.** No state. It takes the likelier of two histories with the same blocks, and misdates in the other: if a day was rightly mended, and an outage is as long as the clocks' error was.

@@ -62,12 +62,23 @@ impl Jump {
 }
 
 /// A move of the date that no later one has undone: a jump, or what a spell's jumps come to.
+#[derive(Clone, Copy)]
 pub(crate) struct Shift {
     /// The first position after it.
     pub first: Position,
-    pub from_day: u32,
-    pub to_day: u32,
+    pub from_ms: u64,
+    pub to_ms: u64,
     pub length_ms: i128,
+}
+
+impl Shift {
+    pub fn day_before(&self) -> u32 {
+        (self.from_ms / DAY_MS) as u32
+    }
+
+    pub fn day_after(&self) -> u32 {
+        (self.to_ms / DAY_MS) as u32
+    }
 }
 
 /// How the log's date has moved.
@@ -202,9 +213,8 @@ impl Dating {
             let end =
                 spells.iter().filter(|it| it.jumps.start == next).map(|it| it.jumps.end).max().unwrap_or(next + 1);
             let (first, last) = (self.jumps[next], self.jumps[end - 1]);
-            let [from_day, to_day] = [first.from_ms, last.to_ms].map(|ms| (ms / DAY_MS) as u32);
             let length_ms = self.jumps[next..end].iter().map(Jump::length_ms).sum();
-            shifts.push(Shift { first: last.first, from_day, to_day, length_ms });
+            shifts.push(Shift { first: last.first, from_ms: first.from_ms, to_ms: last.to_ms, length_ms });
             next = end;
         }
         shifts.retain(|shift| shift.length_ms.abs() >= LEAST_JUMP_MS.into());

@@ -166,8 +166,8 @@ export function Outcome({
           )}
           {state.may_be_misdated && (
             <p class="notice bad">
-              Do not rely on this answer. The release that gave it could misdate the trips that were saved before the
-              network's first upgrade, so saved_at may have chosen the wrong ones. Ask again.
+              Do not rely on this answer. Wrong clocks or an earlier release may have misdated some trips, so saved_at
+              may have chosen the wrong ones. Ask again, with other bounds if this comes back.
             </p>
           )}
           {"questions" in state.answer ? (

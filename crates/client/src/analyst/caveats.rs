@@ -68,7 +68,9 @@ impl Caveats {
     #[must_use]
     pub fn answered(self, state: &State, plan: &Plan, position: Position) -> Self {
         let again = plan.revision().map(|it| ledgerline_sharing::Digest(it.study).to_string());
-        Self { may_be_misdated: state.may_have_misdated(plan.days(), position), frame: plan.frame(), again, ..self }
+        let may_be_misdated =
+            state.may_have_misdated(plan.days(), position) || state.doubts_days(plan.days(), Position(self.version));
+        Self { may_be_misdated, frame: plan.frame(), again, ..self }
     }
 
     /// The answer that the job's outcome amounts to.

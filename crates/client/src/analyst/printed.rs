@@ -7,8 +7,8 @@ use ledgerline_query::{Answer, Fit, Frame, Rows, Value};
 use super::Caveats;
 
 const MOST_LISTED: usize = 12;
-const MISDATED: &str = "Do not rely on this answer. The release that gave it could misdate the trips that were saved before \
-                        the network's first upgrade, so saved_at may have chosen the wrong ones. Ask again.";
+const MISDATED: &str = "Do not rely on this answer. Wrong clocks or an earlier release may have misdated some trips, so \
+                        saved_at may have chosen the wrong ones. Ask again, with other bounds if this comes back.";
 
 /// A table's titles and its rows, with the N of each figure that has one. What is withheld says so.
 pub fn printed_table(table: &Rows) -> (Vec<String>, Vec<Vec<String>>) {

@@ -12,10 +12,29 @@ use crate::{Feature, Job, JobId, Moment, Position, Rules};
 impl State {
     /// Says of a version's batches, by their positions, whether they were saved on one of some days. That never changes.
     pub fn saved_on(&self, days: Days, version: Position) -> impl Fn(Position) -> bool {
+        self.saved_on_after(self.spells_at_outset(version).into_iter().find(|it| it.is_likely), days, version)
+    }
+
+    /// Whether a version may have other batches on some days than it should. The clocks have since been put right, or the
+    /// blocks leave it open whether they were wrong.
+    pub fn doubts_days(&self, days: Days, version: Position) -> bool {
+        let (present, given) = (self.next(), self.saved_on(days, version));
+        let starts = Vec::from_iter(self.changes_of_day(version).into_iter().take_while(|&at| at <= version));
+        let differs = |spell| {
+            let other = self.saved_on_after(spell, days, present);
+            starts.iter().any(|&at| given(at) != other(at))
+        };
+        let mut spells = self.spells_at_outset(present);
+        match spells.iter().position(|it| it.is_likely) {
+            Some(believed) => differs(Some(spells.swap_remove(believed))),
+            None => differs(None) || spells.into_iter().map(Some).any(differs),
+        }
+    }
+
+    fn saved_on_after(&self, spell: Option<Spell>, days: Days, version: Position) -> impl Fn(Position) -> bool {
         let dating = &self.extension.third.dating;
         let corrections = dating.corrections(version);
         let redated = if self.rules_at(version).has(Feature::Dating) { &self.extension.third.redated[..] } else { &[] };
-        let spell = self.spell_at_outset(version);
         let first_switch = self.first_switch().unwrap_or_default();
         move |batch| {
             let noted = self.jobs.intake().day(batch);
@@ -43,10 +62,10 @@ impl State {
         self.extension.ended.first().filter(|(rules, _)| *rules == Rules::FIRST).map(|&(_, at)| at)
     }
 
-    /// The wrong clocks under which the log began to note jumps, as far as a version knows of any.
-    fn spell_at_outset(&self, version: Position) -> Option<Spell> {
+    /// The wrong clocks under which the log may have begun to note jumps, as far as a version knows.
+    fn spells_at_outset(&self, version: Position) -> Vec<Spell> {
         if !self.rules_at(version).has(Feature::WrongOutset) {
-            return None;
+            return Vec::new();
         }
         let dating = &self.extension.third.dating;
         let switch = self.extension.ended.iter().rfind(|(rules, _)| !rules.has(Feature::Dating)).map(|&(_, at)| at);
@@ -55,8 +74,10 @@ impl State {
             dates_first_release: switch.is_some() && switch == self.first_switch(),
             ahead_ms: dating.first_ahead_ms(),
             runs: self.jobs.intake().runs(version),
+            shifts: dating.shifts(version),
+            joins_steps: self.rules_at(version).has(Feature::SteppedClocks),
         };
-        outset.spell(&dating.shifts(version))
+        outset.spells()
     }
 
     /// Whether the answer at a position may have read other trips than those of its days. Under rules 2 a node could give the

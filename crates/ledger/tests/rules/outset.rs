@@ -208,6 +208,64 @@ fn clocks_that_were_ahead_from_the_founding_misdate_nothing_once_they_have_been_
     all_days_are_true(4, &[TWO_DAYS, &[Clocks(-960), Save, Live(72), Save, Clocks(0)]]);
 }
 
+#[test]
+fn slow_clocks_at_the_switch_misdate_nothing_if_they_are_put_right_in_steps() {
+    for steps in [
+        &[Clocks(-24), Switch(5), Save, Clocks(-16), Save, Clocks(-8), Clocks(0)][..],
+        &[Clocks(-24), Switch(3), Save, Clocks(-5), Clocks(0), Switch(5)],
+        &[Clocks(-960), Save, Switch(4), Save, Clocks(-240), Save, Clocks(0), Switch(5)],
+    ] {
+        all_days_are_true(2, &[TWO_DAYS, steps]);
+    }
+}
+
+impl Story {
+    /// The days near the first, as bounds, that choose the wrong batches in a version. And those that the state doubts.
+    fn wrong_and_doubted(&self, version: Position) -> [Vec<i64>; 2] {
+        let given = self.days_in(version);
+        let is_wrong = |day: &i64| given.iter().zip(&self.saved).any(|(it, truth)| (it >= day) != (truth.1 >= *day));
+        let since = |day: i64| Days { first: (START + day) as u32, end: u32::MAX };
+        assert!(!self.log.state.doubts_days(Days { first: 0, end: u32::MAX }, version));
+        [
+            (-3..6).filter(is_wrong).collect(),
+            (-3..6).filter(|&it| self.log.state.doubts_days(since(it), version)).collect(),
+        ]
+    }
+}
+
+#[test]
+fn a_bound_that_has_chosen_the_wrong_batches_is_doubted_once_the_clocks_are_right() {
+    let histories: [(u16, &[Step]); 7] = [
+        (5, &[Clocks(48), Save, Clocks(0)]),
+        (5, &[Clocks(-48), Save, Clocks(0)]),
+        (2, &[Clocks(-24), Switch(3), Save, Clocks(0), Switch(5)]),
+        (2, &[Clocks(-24), Switch(5), Outage(24), Clocks(0), Save]),
+        (2, &[Clocks(-24), Switch(5), Save, Clocks(-16), Live(2), Clocks(-8), Live(2), Clocks(0), Save]),
+        (2, &[Live(72), Clocks(-24), Switch(5), Save, Outage(24), Clocks(0), Save]),
+        (2, &[Clocks(24), Save, Switch(5), Save, Clocks(0), Save]),
+    ];
+    for (rules, steps) in histories {
+        let story = Story::of(rules, &[TWO_DAYS, steps]);
+        let [wrong, doubted] = story.wrong_and_doubted(story.saved.last().unwrap().0);
+        assert!(!wrong.is_empty() && wrong.iter().all(|it| doubted.contains(it)), "{wrong:?} {doubted:?} {steps:?}");
+    }
+}
+
+#[test]
+fn none_is_doubted_for_outages_alone_or_in_a_version_that_has_the_true_days() {
+    let histories: [(u16, &[Step]); 5] = [
+        (5, &[Outage(48), Live(1), Save, Outage(20), Live(1)]),
+        (2, &[Switch(5), Save, Outage(48), Live(1)]),
+        (1, &[Outage(48), Live(1), Switch(5), Save, Outage(48), Live(1)]),
+        (5, &[Clocks(48), Save, Clocks(0)]),
+        (2, &[Clocks(-24), Switch(5), Save, Clocks(0), Outage(48), Live(1)]),
+    ];
+    for (rules, steps) in histories {
+        let story = Story::of(rules, &[TWO_DAYS, steps, &[Save]]);
+        assert_eq!(story.wrong_and_doubted(story.log.state.position()), [[0; 0]; 2], "{steps:?}");
+    }
+}
+
 mod open_bugs {
     use super::*;
 
