@@ -19,7 +19,7 @@ The cost to safety was exposure: the old sharings were the only ones for one mor
 
 - **The waiver does not apply while the sitting committee can catch up** (`can_catch_up`, under rules 4). That takes 2t+1 serving members that each hold over half, and no batch that is beyond rescue.
   A committee with less is no nearer than its successor, and filling both would halve the speed of each.
-- **After a stuck handoff has been drawn again, the old rule holds.** Liars can claim a batch that cannot in fact be rescued. The successor could then never take its seat, and a dwindling committee would have to save the uploads.
+- **After a stuck handoff has been drawn again, the old rule holds.** Liars can claim a batch that cannot in fact be rescued. The successor could then never take its seat, and a dwindling committee would have to save the uploads. Rules 5 [narrowed that](bugs/H11b-unseated-after-a-redraw.md).
 - **A repair waits for its last batches too,** for a grace period at most. Only a routine handoff did, in which the sitting committee lacks at most t/3. The wait takes nothing from safety, since those batches are moving meanwhile.
 
 | `world --scenario loss-amid-top-up --committee 7 --trips 2000 --kbit 800 --seed 0` | The next committee sits |

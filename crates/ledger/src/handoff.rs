@@ -192,22 +192,34 @@ impl Partition {
                 let bulk = Ranges::from(0..self.succession.bulk);
                 let working = self.holders_of_all(&bulk).among(roster.serving(&self.committee));
                 let incoming = self.incoming()?;
-                let is_of_use = working.count() >= self.committee.quorum()
-                    || (rules.has(Feature::PatientSeats) && self.can_catch_up(&bulk, roster));
-                Some((incoming, if is_of_use { bulk } else { Ranges::default() }))
+                let is_whole = working.count() >= self.committee.quorum();
+                Some((incoming, if is_whole { bulk } else { self.worth_awaiting(rules, bulk, roster) }))
             }
             Stride::Release(_) => Some((&self.sitting, self.released_by(stride)?.may_have_had(self.extent.batches))),
         }
     }
 
+    /// Those of some batches that Seat waits for, though too few of the sitting committee hold them all. Liars may only claim that
+    /// a batch can be rescued. The handoff then sticks and is drawn again, and waits no more for any that under 2t+1 hold.
+    fn worth_awaiting(&self, rules: Rules, batches: Ranges, roster: &Roster) -> Ranges {
+        let is_redrawn = self.succession.redraws > 0;
+        let patience = if is_redrawn { Feature::PatientRedraws } else { Feature::PatientSeats };
+        if !rules.has(patience) || !self.can_catch_up(&batches, roster) {
+            Ranges::default()
+        } else if is_redrawn {
+            batches.without(&self.in_doubt(roster))
+        } else {
+            batches
+        }
+    }
+
     /// Whether 2t+1 of the sitting committee have most of some batches, and the rest can be had. Top-ups then have it running jobs long
-    /// before the next could, and it gets none once it is unseated. If liars only claim as much, the handoff sticks and is drawn again.
+    /// before the next could, and it gets none once it is unseated.
     fn can_catch_up(&self, batches: &Ranges, roster: &Roster) -> bool {
         let (committee, all) = (&self.committee, self.weigh(batches));
         let has_most =
             |&seat: &usize| self.lacked(seat).is_some_and(|lacked| 2 * self.weigh(&batches.without(&lacked)) > all);
-        self.succession.redraws == 0
-            && roster.serving(committee).without(self.resigned).iter().filter(has_most).count() >= committee.quorum()
+        roster.serving(committee).without(self.resigned).iter().filter(has_most).count() >= committee.quorum()
             && !self.scarce(committee.t() + 1, |it| roster.serving(it)).meets(batches)
     }
 
