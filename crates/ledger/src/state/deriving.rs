@@ -23,12 +23,25 @@ impl State {
     /// of each kind would begin a row group, if there are the rows for one. None is due in a handoff, but for a lost pack, and
     /// those of an object that lost shares wait for.
     pub fn derived_due(&self, partition: &Partition) -> Vec<Derived> {
+        self.derived_due_if(partition, partition.custodies().count() == 1)
+    }
+
+    /// Whether a committee may finish a pack that a draw has overtaken. It is handed on like any that was made just before.
+    pub fn may_finish(&self, partition: &Partition, tenure: u64, batch: Derived) -> bool {
+        let is_just_drawn = partition.outgoing().next().is_none() && partition.forebear().is_none();
+        self.has(Feature::LatePacks)
+            && (batch.kind, tenure) == (Kind::Pack, partition.tenure)
+            && is_just_drawn
+            && partition.incoming().is_some()
+            && self.derived_due_if(partition, true).contains(&batch)
+    }
+
+    fn derived_due_if(&self, partition: &Partition, is_at_rest: bool) -> Vec<Derived> {
         let sets =
             self.extension.demands.keys().copied().filter(|kind| matches!(kind, Kind::Columns(_) | Kind::Figures(_)));
         let kinds = self.wants_packs(partition).then_some(Kind::Pack).into_iter().chain(sets);
         let blocking = partition.blocking_object(&self.roster).map(|object| Ranges::from(object.scope.batches.clone()));
-        let kinds = kinds
-            .filter(|&kind| if blocking.is_some() { kind == Kind::Pack } else { partition.custodies().count() == 1 });
+        let kinds = kinds.filter(|&kind| if blocking.is_some() { kind == Kind::Pack } else { is_at_rest });
         let can_wait =
             |group| blocking.as_ref().zip(partition.row_groups().get(group)).is_some_and(|(a, b)| !a.meets(b));
         let is_dissolved = |group: u32| partition.row_groups().get(group).is_some_and(Ranges::is_empty);
@@ -110,7 +123,8 @@ impl State {
                 partition.with_page(due.ok_or(Rejection::Outdated)?, &self.roster, &attested.statement, update)?;
             let roster = self.roster.clone();
             self.partition_mut(id)?.summarise((network, &roster), (at, now), attested, summary)?
-        } else if self.derived_due_from(partition, tenure).contains(&batch) {
+        } else if self.derived_due_from(partition, tenure).contains(&batch) || self.may_finish(partition, tenure, batch)
+        {
             self.partition_mut(id)?.derive(network, at, now, attested)?
         } else {
             return Err(Rejection::Outdated);

@@ -175,18 +175,41 @@ fn the_outgoing_committee_makes_a_pack_again_that_is_lost_after_a_seat() {
     log.stride(Stride::Release(0)).unwrap();
 }
 
+/// The first pack is due, and a draw overtakes it.
+fn overtaken() -> Log {
+    let mut log = with_products();
+    log.apply(&log.indexing(Some(8))).unwrap();
+    assert!(log.due().contains(&Derived::pack(0)));
+    log.epoch(0..4);
+    log.apply(&log.resharing_of(FIRST, [0, 1], (0..5).into(), ALL)).unwrap();
+    log
+}
+
+#[test]
+fn a_pack_that_was_begun_before_a_draw_can_be_finished_and_is_handed_on() {
+    let mut log = overtaken();
+    assert_eq!(log.due(), []);
+    log.pack(0, 0..2, ALL).expect("the draw has ended it");
+    log.confirm(0).unwrap();
+    log.wait(10 * PATIENCE_MS);
+    assert_eq!(log.stride(Stride::Seat), Err(Rejection::NotReady));
+    log.apply(&log.resharing_of(FIRST, [0, 1], pack(0), ALL)).unwrap();
+    log.wait(PATIENCE_MS);
+    log.stride(Stride::Seat).unwrap();
+    assert_eq!((log.first().retired.batches(), log.first().holders().count()), (&(0..2).into(), 4));
+}
+
 mod open_bugs {
     use super::*;
 
-    /// K83.
+    /// K83. Its parts are only in the memory of the committee that began it.
     #[test]
-    #[should_panic(expected = "the draw has ended it")]
-    fn a_pack_that_was_begun_before_a_draw_can_be_finished() {
-        let mut log = with_products();
-        log.apply(&log.indexing(Some(8))).unwrap();
-        assert!(log.due().contains(&Derived::pack(0)));
-        log.epoch(0..4);
-        assert!(log.pack(0, 0..2, ALL).is_ok(), "the draw has ended it");
+    #[should_panic(expected = "Seat has ended it")]
+    fn a_pack_that_takes_longer_than_its_committee_sits_can_be_finished() {
+        let mut log = overtaken();
+        log.wait(PATIENCE_MS);
+        log.stride(Stride::Seat).unwrap();
+        assert!(log.state.may_finish(log.first(), 0, Derived::pack(0)), "Seat has ended it");
     }
 }
 

@@ -287,8 +287,19 @@ impl Model {
 
 #[test]
 fn no_entry_puts_a_trip_at_risk_every_job_is_ready_for_what_is_retired_and_packing_ends() {
-    let mut seen = BTreeSet::new();
-    for seed in 0..std::env::var("WALKS").map_or(8, |walks| walks.parse().unwrap()) {
+    let all = [
+        "a decree",
+        "a lost pack",
+        "a retirement",
+        "a retirement in a handoff",
+        "a split of packs",
+        "a wait for a job",
+    ];
+    let (mut seen, least) = (BTreeSet::new(), std::env::var("WALKS").map_or(8, |walks| walks.parse().unwrap()));
+    for seed in 0..3 * least {
+        if seed >= least && seen == all.into() {
+            break;
+        }
         let (mut log, coins) = (Log::founded(4, 0), Prg::new(&Digest::of("packs", &seed).into()));
         log.apply(&log.indexing(Some(0))).unwrap();
         let (stores, signed, ready) = Default::default();
@@ -300,13 +311,5 @@ fn no_entry_puts_a_trip_at_risk_every_job_is_ready_for_what_is_retired_and_packi
         model.heal();
         seen = model.seen;
     }
-    let all = [
-        "a decree",
-        "a lost pack",
-        "a retirement",
-        "a retirement in a handoff",
-        "a split of packs",
-        "a wait for a job",
-    ];
     assert_eq!(seen, all.into());
 }
