@@ -11,7 +11,7 @@ use super::amount::{own_parts, unit_called, units_of};
 use super::recipe::{Check, NOT_DOLLARS, Recipe};
 use super::{Source, Table, totals};
 use crate::own::columns::is_currency;
-use crate::text::clock::{Order, SHORT_NAMED, date_in, own_offset, respelt, time_of_day};
+use crate::text::clock::{Order, SHORT_NAMED, date_in, is_dateless, own_offset, respelt, time_of_day};
 use crate::text::pattern;
 use crate::text::words::{
     HEADINGS, is_a_currency, is_completed, is_rate, looks, most, names_other_money, says, usual_name, words,
@@ -206,10 +206,14 @@ fn unit(table: &Table, field: &str, heading: &str, cells: &[&str]) -> &'static s
 
 /// Empty unless the dates allow just one order. A default could be overturned by a longer file, which would then count twice.
 pub fn date_order(cells: &[&str]) -> Option<&'static str> {
-    if may_begin_with_years(cells) {
+    // A day's rows have one date, and a time of day has none.
+    let runs = cells.chunk_by(|one, next| one == next).map(|it| it[0]);
+    let mut cells = Vec::from_iter(runs.filter(|it| !is_dateless(it)).map(date_in));
+    cells.dedup();
+    if may_begin_with_years(&cells) {
         return Some("");
     }
-    let cells = Vec::from_iter(cells.iter().map(|cell| respelt(cell)));
+    let cells = Vec::from_iter(cells.into_iter().map(respelt));
     let pairs: Vec<_> = cells.iter().filter_map(|cell| YEAR_LAST.captures(cell)).collect();
     let beyond = |at: usize| pairs.iter().any(|pair| pair[at].parse().is_ok_and(|it: u8| it > 12));
     let may_be_years = cells.iter().filter(|cell| SHORT_YEAR_FIRST.is_match(cell)).count() == pairs.len();

@@ -1,6 +1,6 @@
 //! Notes that keep an evening's date for the trips after midnight.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 
 use super::swapped_dates::as_meant;
 use super::table::Row;
@@ -25,12 +25,16 @@ struct Start<'a> {
 
 /// The starts that may be on the day after their date, by their rows. They carry on from an evening of that date.
 pub fn past_midnight<'a>(table: &'a Table, recipe: &Recipe) -> BTreeMap<usize, &'a str> {
+    let (first_hour, mut midnights) = (first_hour(recipe), HashMap::new());
+    let midnight = |date| {
+        let time = timestamp(&format!("{} 00:00", as_meant(recipe, date)), recipe.date_order(), Hint::Zone("UTC"));
+        time.map(|it| it.local().and_utc().timestamp()).or(Err(date))
+    };
     let start = |row: &'a Row| {
         let cell = Some(recipe.cell(table, row, recipe.timed())).filter(|it| own_offset(it).is_none())?;
-        let seconds = time_of_day(&first_hour(recipe).map_or(cell.into(), |first| from_hour(cell, first)))?;
+        let seconds = time_of_day(&first_hour.map_or(cell.into(), |first| from_hour(cell, first)))?;
         let date = recipe.day(table, row);
-        let midnight = timestamp(&format!("{} 00:00", as_meant(recipe, date)), recipe.date_order(), Hint::Zone("UTC"));
-        let day = midnight.map(|it| it.local().and_utc().timestamp()).or(Err(date));
+        let day = *midnights.entry(date).or_insert_with(|| midnight(date));
         Some(Start { row: row.place.row, day, cell, seconds })
     };
     let has_moments = recipe.fields.get("started_on").is_some_and(|it| it.has_moments);

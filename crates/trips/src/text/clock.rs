@@ -145,7 +145,7 @@ pub fn shown_in(time: Timestamp, name: &str) -> Result<Timestamp, String> {
 
 /// The minutes by which a time says that it is ahead of UTC, if it says.
 pub fn own_offset(text: &str) -> Option<i64> {
-    read(text, Order::Month).ok()?.1
+    TIME.is_match(text).then(|| parts_of(text))??.1
 }
 
 /// Its Unix time, in whole seconds.
@@ -232,7 +232,7 @@ pub fn date_in(text: &str) -> &str {
 
 /// Whether it is a time of day alone.
 pub fn is_dateless(text: &str) -> bool {
-    DATELESS.is_match(text) || !TIME.is_match(text) && DATELESS.is_match(&respelt(text))
+    DATELESS.is_match(text) || !TIME.is_match(text) && !LOOSE.is_match(text) && DATELESS.is_match(&respelt(text))
 }
 
 /// The seconds since midnight, whatever the date and the zone.
@@ -255,7 +255,9 @@ pub fn time_of_day(text: &str) -> Option<i64> {
 
 /// Rewrites such as 6/1/24 7:00 PM.
 fn year_first(text: &str, order: Order) -> Option<String> {
-    let text = respelt(&if order == Order::Year { SHORT_NAMED.replace(text, "$3$2$1") } else { text.into() });
+    let text = if order == Order::Year { SHORT_NAMED.replace(text, "$3$2$1") } else { text.into() };
+    // Most are in figures already.
+    let text = if LOOSE.is_match(&text) { text } else { respelt(&text).into() };
     let parts = LOOSE.captures(&text)?;
     let (year, month, day) = match (&parts[1], &parts[2], &parts[3]) {
         (year, month, day) if year.len() == 4 || order == Order::Year => (year, month, day),
