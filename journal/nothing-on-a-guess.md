@@ -25,9 +25,10 @@ The questions come in a fixed order, with rows in doubt before shared time. An a
 
 ## Where the rule stops
 
-- **A date that heads an unbroken run of rows is not asked about.** I began with a question for every carried date. But four of the plain files that the finds were measured against have such dates, and must go in as they are.
-  So the date holds while the clock goes forward and nothing lies between. A new day that is not marked at all, and whose first trip is later than the last one above, is still misdated: nothing in the file shows it.
-- **A handover shares its time unasked:** up to 2 minutes in notes, and 5 in Argyle's export. The offers of `checks/exports` come up to 100 s early, so with no tolerance those clean files would be asked. Leaving such overlaps uncut would count them twice.
+- **A date that heads one unbroken shift is not asked about.** I began with a question for every carried date. But four of the plain files that the finds were measured against have such dates, and must go in as they are.
+  [What is asked, and what cannot be](bugs/FI5-a-day-that-nothing-marks.md), was settled later.
+- **An app's own record of a handover shares its time unasked,** up to 5 minutes. Both of its times are the app's, so nothing is guessed, and every real export would be asked otherwise.
+  Notes had 2 minutes too, and now ask about any overlap, since a driver's times may just be wrong. Leaving such overlaps uncut would count them twice. Both real tables of Lyft rides were asked already, for longer ones. The notes of `checks/exports`, whose offers come up to 100 s early, now need the answer.
 - **An app's export may still lose a few rows that are only listed.** A real export of 1,898 rides has nine that cannot be matched to a payment.
 - **Money that equals a sum** passes only beside a word such as "total". At first any such amount did. The seeded test drew "Cash tips on top: $8" above tips that came to $8.
 - **The driver's zone against their row's city.** At first the city won for every time with an offset. That overruled a driver who gave a zone for times in UTC, in one city, and `web/test/overlaps.test.ts` has that case. Now it wins if the time names a place, or the file has several zones.

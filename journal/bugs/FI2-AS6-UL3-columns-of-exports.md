@@ -15,3 +15,18 @@
 **Test.** `crates/trips/tests/notes/{guesses,services}.rs` and `web/test/guessing.test.ts`.
 
 **Cost.** An Argyle export with a surge or with Amazon Flex needs an answer, and `checks/exports` now gives the first. A fit on the surge still takes those trips as having none, if the driver says yes.
+
+## Whether the two questions are needed
+
+Real exports are to get no new question, so both were looked at again. An export with no surge and no Amazon Flex gets neither.
+
+| In place of the question | Why not |
+| --- | --- |
+| Save a surged trip with `surge_pct` 100 | The row says that it had one. That is AS6. |
+| Work the multiplier out of its bonus | A bonus may as well be a quest, and a surge may be in the pay. |
+| Leave those trips out | They are the best paid, so the rest would misstate the pay. |
+| Store that the surge is unknown | That changes the row's encoding, and every query that reads the column. |
+| Take Amazon Flex for parcels | That is UL3: it brings groceries too. |
+| Save it as the "delivery" that the row has | Here that word means a meal, which is wrong for both. |
+
+Each is a value that the row does not state, so both stay. Neither is asked again of a row that has been saved. `--set "service:Amazon Flex=parcel"` answers the second beforehand.

@@ -17,6 +17,8 @@
 
 The rule needs one remembered cell, so the file is still streamed. Both readers use it.
 
+**What it broke.** pandas writes the index of a filtered table last, as `__index_level_0__`, and such a Parquet file was refused (KD2). Headings of indices are now known in any place.
+
 **Test.** `crates/trips/tests/files.rs` and `notes/unseen.rs`.
 
 **Cost.** A harmless column of figures or of several words needs `--ignore` if its heading is not in `headings.json`. Under a known heading such as `notes`, words are still judged only if they are known.

@@ -462,6 +462,9 @@ fn a_further_column_whose_heading_is_not_known_must_set_no_row_apart_and_hold_no
         ("fahrt", ["tr-1041", "tr-1077"]),
         ("erfasst", ["2024-03-01T17:31:00-05:00", "2024-03-02T09:00:00-05:00"]),
         ("rating", ["4.5", "5"]),
+        ("__index_level_0__", ["7", "3"]),
+        ("Unnamed: 0.1", ["7", "3"]),
+        ("level_0", ["7", "3"]),
         ("pickup_zone", ["Loop", "Uptown"]),
         ("source_file", ["a.csv", "b.csv"]),
     ] {

@@ -115,7 +115,7 @@ fn a_city_is_not_called_unknown_while_the_log_that_may_have_added_it_is_out_of_r
     network.signal(Signal::STOP, &[0, 1, 2, 3]);
     _ = std::fs::remove_file(network.dir().join("checkpoint"));
     let ran = commands.map(|words| run(words, "1s"));
-    let tried = run(&[commands[1], &["--dry-run", "--rename", "tulsa=boston"]].concat(), "1s");
+    let tried = run(&[commands[1], &["--dry-run", "--rename", "tulsa=chicago"]].concat(), "1s");
     network.signal(Signal::CONT, &[0, 1, 2, 3]);
     ran.iter().for_each(|ran| ran.fails(4, "which cities there are"));
     tried.fails(0, "the log is out of reach");

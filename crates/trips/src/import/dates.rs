@@ -13,6 +13,9 @@ use crate::text::clock::{Hint, Order, date_in, is_dateless, respelt, timestamp};
 use crate::text::pattern;
 use crate::text::words::{looks, says};
 
+/// A row may be so far out of its turn. One that seems further is in the next year.
+const LATE_DAYS: i32 = 31;
+
 static YEAR: LazyLock<Regex> = LazyLock::new(|| pattern(r"^(20\d\d)(\.0)?$"));
 static DAY_AND_MONTH: LazyLock<Regex> = LazyLock::new(|| pattern(r"^(.*\b\d\d?([/.-])\d\d?)\.?$"));
 static NUMBER: LazyLock<Regex> = LazyLock::new(|| pattern(r"^\d\d?$"));
@@ -34,7 +37,7 @@ pub fn complete(table: &mut Table, recipe: &Recipe, consent: &Consent) -> bool {
     has_changed
 }
 
-/// Gives a date with no year that of the last one above it, on the driver's word. The year turns between December and January.
+/// Gives a date with no year that of the last one above it, on the driver's word. The dates go on in the way that the table runs.
 pub fn years_down(table: &mut Table, recipe: &Recipe, consent: &Consent) {
     let column = recipe.column("started_on").or(recipe.column(recipe.timed()));
     let Some(at) = column.and_then(|it| table.find(it)) else { return };
@@ -49,16 +52,17 @@ pub fn years_down(table: &mut Table, recipe: &Recipe, consent: &Consent) {
     let completed = Vec::from_iter(lines.iter().map(|(_, cell)| in_any_year(cell).unwrap_or((*cell).into())));
     let shown = date_order(&Vec::from_iter(completed.iter().map(String::as_str))).and_then(Order::called);
     let order = shown.unwrap_or(recipe.date_order());
+    let dated = |((row, cell), text): ((usize, &str), &String)| {
+        let date = timestamp(&format!("{} 12:00", date_in(text)), order, Hint::Zone("UTC")).ok()?.local();
+        Some((row, (cell == text).then(|| date.year()), date.ordinal() as i32))
+    };
+    let dates = Vec::from_iter(lines.into_iter().zip(&completed).filter_map(dated));
+    let is_backward = dates.windows(2).map(|it| (it[1].2 - it[0].2).signum()).sum::<i32>() < -1;
+    let onward = if is_backward { -1 } else { 1 };
     let (mut last, mut years) = (None, BTreeMap::new());
-    for ((row, cell), text) in lines.into_iter().zip(&completed) {
-        let Ok(date) = timestamp(&format!("{} 12:00", date_in(text)), order, Hint::Zone("UTC")) else { continue };
-        let (year, month) = (date.local().year(), date.local().month());
-        last = match (last, month) {
-            _ if cell == text => Some((year, month)),
-            (Some((year, 11..)), ..=2) => Some((year + 1, month)),
-            (Some((year, ..=2)), 11..) => Some((year - 1, month)),
-            _ => last.map(|(year, _)| (year, month)),
-        };
+    for (row, written, day) in dates {
+        let carried = |(year, above): (i32, i32)| year - onward * (onward * (day - above) + LATE_DAYS).div_euclid(365);
+        last = written.or(last.map(carried)).map(|year| (year, day));
         years.insert(row, last.map(|(year, _)| year.to_string()));
     }
     table.rewrite(at, |row, cell| {

@@ -11,7 +11,7 @@ use super::row::{Fault, RowReader};
 use super::table::Row;
 use super::{Recipe, Table, ranges};
 use crate::text::clock::{Hint, Order, Season, Written, own_offset, shown_in, time_of_day, timestamp};
-use crate::text::words::{says, usual_name, words};
+use crate::text::words::{says, slug, usual_name, words};
 use crate::text::{embedded, pattern};
 
 const SEASONS: [&str; 2] = ["2024-01-01 12:00", "2024-07-01 12:00"];
@@ -19,6 +19,10 @@ const SEASONS: [&str; 2] = ["2024-01-01 12:00", "2024-07-01 12:00"];
 /// The usual cities, by their time zones. All are in the United States.
 static ZONES: LazyLock<HashMap<String, Vec<String>>> =
     LazyLock::new(|| embedded(include_str!("../../recipes/zones.json")));
+
+/// Other cities of the United States. Some have namesakes, so this gives no trip its zone, and only spares a question.
+static TOWNS: LazyLock<HashMap<String, Vec<String>>> =
+    LazyLock::new(|| embedded(include_str!("../../recipes/towns.json")));
 
 /// A time, and then the name of a zone, or an offset.
 static ZONED: LazyLock<Regex> = LazyLock::new(|| {
@@ -117,6 +121,12 @@ fn zone_of(city: &str) -> Option<&'static str> {
     ZONES.iter().find(|(_, cities)| cities.iter().any(|it| it == city)).map(|(zone, _)| zone.as_str())
 }
 
+/// The zone that a city's offsets are held to.
+fn likely_zone(city: &str) -> Option<&'static str> {
+    let of_town = |name: String| TOWNS.iter().find(|(_, towns)| towns.contains(&name)).map(|(zone, _)| zone.as_str());
+    zone_of(city).or_else(|| of_town(slug(city)))
+}
+
 /// Whose clock a row's times are put on.
 #[derive(Clone, Copy)]
 pub enum Clock<'a> {
@@ -178,7 +188,7 @@ pub fn local_start(RowReader { table, row, recipe }: &RowReader, trip: &Trip) ->
     let (start, source) = (trip.started_at, &recipe.fields["started_at"]);
     // Some programs write one offset all the year round, beside the right time.
     if goes_by_offsets(recipe)
-        && let Some(local) = zone_of(&trip.city).map(|it| shown_in(start, it)).transpose()?
+        && let Some(local) = likely_zone(&trip.city).map(|it| shown_in(start, it)).transpose()?
     {
         let has_moved = local.offset_minutes() != start.offset_minutes();
         return Ok(if has_moved && recipe.consent.allows(Inference::OtherSeason, row.place.row) {
@@ -245,6 +255,6 @@ pub fn are_foreign(table: &Table, recipe: &Recipe) -> bool {
         return clocks.windows(2).any(|it| it[0].0 == it[1].0);
     }
     let is_foreign =
-        |(city, offset)| offset != 0 && zone_of(city).is_none_or(|it| !offsets(it).contains(&Some(offset)));
+        |(city, offset)| offset != 0 && likely_zone(city).is_none_or(|it| !offsets(it).contains(&Some(offset)));
     goes_by_offsets(recipe) && BTreeSet::from_iter(table.rows.iter().filter_map(claim)).into_iter().any(is_foreign)
 }

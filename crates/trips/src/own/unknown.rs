@@ -26,7 +26,8 @@ impl Unknown {
     /// Nothing if the heading is known. Programs number their rows in a first column that has none.
     pub fn of(heading: &str, position: usize) -> Option<Self> {
         let plain = words(heading);
-        let is_index = position == 0 && matches!(plain.as_str(), "" | "unnamed 0" | "column 1");
+        let is_index =
+            position == 0 && matches!(plain.as_str(), "" | "column 1" | "c0") || plain.starts_with("unnamed 0");
         // A status may be called a code.
         let is_label = heading.ends_with('#') || says(heading, "label") && !plain.ends_with("code");
         (!is_index && !is_label && !KNOWN.split(' ').any(|it| says(heading, it))).then(Self::default)

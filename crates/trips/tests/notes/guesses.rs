@@ -56,6 +56,19 @@ fn a_year_that_is_written_once_holds_for_the_rows_below_on_the_drivers_word() {
         let driven = ["2024-12-30 19:30 25", "2024-12-31 21:20 35", "2025-01-02 17:05 20"];
         assert_eq!(times(headings, &rows, saying(&[("year_above", "yes")])), driven);
     }
+    for (dates, last) in [
+        ("12/29/2023 3/14", "2024-03-14"),
+        ("10/28/2023 1/14", "2024-01-14"),
+        ("1/20/2024 11/14", "2024-11-14"),
+        ("1/14/2024 12/30", "2023-12-30"),
+        ("6/20/2024 6/18", "2024-06-18"),
+        ("3/14/2024 2/20 2/15 1/17 9/30", "2023-09-30"),
+    ] {
+        let rows = Vec::from_iter(dates.split(' ').map(|it| format!("{it},19:30,25")));
+        let said = saying(&[("year_above", "yes"), ("real_trips", "all")]);
+        let read = times("Date,Time,Minutes", &Vec::from_iter(rows.iter().map(String::as_str)), said);
+        assert_eq!(&read[rows.len() - 1][..10], last, "{dates}");
+    }
     let table = [HEADINGS, "6/13/2024,19:30,25,4,8", "6/14,21:20,35,7,11"];
     assert_eq!(proposed(read(&table, json!({}))), [("year_above", vec![3])]);
     assert_eq!(odd_cells(read(&table, saying(&[("year_above", "no")]))), [(3, "Date".into())]);

@@ -19,7 +19,7 @@ const DRIVEN: [&str; 3] = ["2024-06-13 19:30 25", "2024-06-13 21:20 35", "2024-0
 
 fn schema() -> Schema {
     let platforms = ["uber", "lyft", "doordash", "instacart", "amazon-flex"];
-    Schema::new(vec!["chicago".into(), "toronto".into()], platforms.map(String::from).into()).unwrap()
+    Schema::new(vec!["chicago".into(), "toronto".into(), "tulsa".into()], platforms.map(String::from).into()).unwrap()
 }
 
 /// A file, with its driver's city, app and kind of work, and whatever else they say. `cells` are their corrections.

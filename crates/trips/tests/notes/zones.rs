@@ -60,6 +60,17 @@ fn an_offset_is_held_to_the_drivers_zone_in_a_city_that_is_not_among_the_usual_o
     assert_eq!(trips(&[&activities(json!([{"timezone": "America/Toronto"}]))], in_toronto(None)).len(), 1);
 }
 
+#[test]
+fn the_offsets_of_a_smaller_city_need_no_answer_if_they_are_its_own() {
+    let read = |offset| {
+        let notes = format!("Start,Minutes,Miles,Pay\n2024-06-15T08:00:00{offset},25,4,8");
+        read(&[&notes], saying(&[("city", "tulsa"), ("currency", "usd")]))
+    };
+    assert_eq!(read("-05:00").unwrap().trips.len(), 1);
+    assert_eq!(proposed(read("-06:00")), [("other_season", vec![2])]);
+    assert!(read("-07:00").unwrap_err().to_string().contains("the time zone"));
+}
+
 /// Its clocks did not go back in November 2026.
 #[test]
 fn a_time_in_utc_is_put_on_vancouvers_clock() {
