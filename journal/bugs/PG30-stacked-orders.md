@@ -40,6 +40,7 @@ The saved one's tag has its start and its span, so the sender knows which second
 
 New orders divide what the saved ones leave among themselves. A shortened trip keeps its tag, so it is known again in any file. An app's own handover of up to five minutes is not asked about, as within a file.
 All this takes a saved trip never to have shared time with a new one. A file that was saved in parts broke that, so a part now holds whole stacks.
+A test of the fix found that a trip still gave up time, within its file, to one that was then left out or was saved already (KD3). It now gets that back.
 
 **Test.** `web/test/stacking.test.ts`, for the page and the command, and `network/notes.rs`.
 

@@ -34,8 +34,8 @@ async function totals(): Promise<number[]> {
   return rows[0] ?? [0, 0];
 }
 
-/** A new driver's two ways to send. Each says yes for all that it is asked about, and gives the seconds that those were to keep. */
-async function newDriver() {
+/** A new driver's two ways to send. Each gives one answer for all that it is asked about, and gives the seconds that those were to keep. */
+async function newDriver(isAtOnce = true) {
   const [charter, secret] = [{ ...network.charter, desk: network.url.slice(0, -1) }, randomBytes(32)];
   const enrolment = await enrol(charter, secret, (await network.invite()).split("=")[1]);
   const page = async (sent: string, inParts = false) => {
@@ -48,7 +48,7 @@ async function newDriver() {
         () => [],
         (error) => (error instanceof Overlapping ? error.trips : Promise.reject(error)),
       );
-    courier.atOnce = new Set(asked.map((it) => it.trip));
+    courier.atOnce = new Set(asked.filter(() => isAtOnce).map((it) => it.trip));
     await courier.contribute(trips, () => {});
     return asked.map((it) => it.keptS ?? null);
   };
@@ -61,7 +61,7 @@ async function newDriver() {
       () => [],
       ({ stdout }) => JSON.parse(stdout.trim().split("\n").at(-1)).overlapping,
     );
-    await send(`--at-once=${asked.map((it) => it.row).join() || "none"}`);
+    await send(`--at-once=${(isAtOnce && asked.map((it) => it.row).join()) || "none"}`);
     return asked.map((it) => it.duration_s);
   };
   return { page, command };
@@ -76,6 +76,7 @@ const CASES: [string, string, string, (number | null)[], number, number][] = [
   ["an order lies within a saved one", "uber 0 60", "lyft 10 30, lyft 70 90", [null], 2, 80],
   ["it is all that its file has", "uber 0 60", "lyft 10 62", [null], 1, 60],
   ["the order that shared its time with that one gets it", "uber 0 60", "lyft 10 64, lyft 58 90", [null, 1800], 2, 90],
+  ["so does one that meets no saved trip", "uber 0 50", "lyft 5 60, lyft 50 60", [null], 2, 60],
   ["one trip begins as a saved one ends", "uber 0 30", "lyft 30 50", [], 2, 50],
 ];
 
@@ -90,6 +91,15 @@ for (const [about, first, second, kept, trips, minutes] of CASES) {
     }
   });
 }
+
+test("a no keeps the whole length of an order that its file had share time with a saved one", async () => {
+  for (const way of ["page", "command"] as const) {
+    const [driver, others] = [await newDriver(false), await totals()];
+    await driver[way]("uber 0 30");
+    await driver[way]("uber 0 30, uber 10 50");
+    assert.equal((await totals())[1] - others[1], 70 * 60, way);
+  }
+});
 
 test("a file that is saved in parts keeps each stack in one of them", async () => {
   const stacks = Array.from({ length: 22 }, (_, at) =>

@@ -64,21 +64,26 @@ export function stack(saved: Map<string, number>, file: Map<string, Trip>, fresh
     return { ...span, tag, trip, during, word: during.length > 0 && (isHandover || atOnce?.has(trip)) };
   });
   type Own = (typeof all)[number];
-  const keptBeside = (own: Own, sharing: Own[]) => {
+  const keptBeside = (own: Own, during: Span[], sharing: Own[]) => {
     const peers = shares(own.trip) ? meets(own, sharing).filter((it) => it !== own) : [];
-    const kept = Math.round(wholeSeconds(own.trip) - givesUp(own, own.during, peers));
-    return MOST_AT_ONCE * kept >= wholeSeconds(own.trip) ? kept : undefined;
+    return Math.max(1, Math.round(wholeSeconds(own.trip) - givesUp(own, during, peers)));
   };
   const sharing = inOrder(all.filter((it) => shares(it.trip)));
-  const within = new Set(all.filter((it) => it.word !== false && keptBeside(it, sharing) === undefined));
-  const staying = sharing.filter((it) => !within.has(it));
+  const stays = (it: Own) =>
+    it.word === false || MOST_AT_ONCE * keptBeside(it, it.during, sharing) >= wholeSeconds(it.trip);
+  const sent = new Set(all.filter(stays).map((it) => it.tag));
+  const staying = sharing.filter((it) => sent.has(it.tag));
+  const unsent = inOrder(
+    [...file].flatMap(([tag, trip]) => (shares(trip) && !sent.has(tag) ? spanOf(workOf(tag)) : [])),
+  );
   for (const own of all) {
     const { tag, trip, during, word } = own;
-    const keptS = word === false || within.has(own) ? undefined : keptBeside(own, staying);
-    if (word === false) stacking.sent.push(trip);
-    else if (word === undefined) stacking.open.push({ trip, keptS });
-    else if (keptS === undefined) stacking.within.set(tag, during[0].sequence);
-    else stacking.sent.push({ ...trip, duration_s: keptS, shared_s: wholeSeconds(trip) - keptS });
+    const isOwed = shares(trip) && meets(own, unsent).length > 0;
+    const keptS =
+      sent.has(tag) && (word !== false || isOwed) ? keptBeside(own, word === false ? [] : during, staying) : undefined;
+    if (word === undefined) stacking.open.push({ trip, keptS });
+    else if (!sent.has(tag)) stacking.within.set(tag, during[0].sequence);
+    else stacking.sent.push(keptS ? { ...trip, duration_s: keptS, shared_s: wholeSeconds(trip) - keptS } : trip);
   }
   return stacking;
 }

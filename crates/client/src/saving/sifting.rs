@@ -71,7 +71,7 @@ impl Sent<'_> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Standing<P> {
     New,
-    /// It is new, and keeps so many seconds, since saved trips have the rest.
+    /// It is new, and keeps so many seconds of its whole length, beside what is saved.
     Shortened(u32),
     Saved(P),
     /// It differs from that one, but would count the same work again.

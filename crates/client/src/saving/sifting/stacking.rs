@@ -1,6 +1,6 @@
 //! New trips that were driven during saved ones. A saved trip cannot be shortened, so the new one gives up all their common time.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use super::{Sent, Standing};
 use crate::saving::tag::{Tag, Work};
@@ -8,7 +8,7 @@ use crate::saving::tag::{Tag, Work};
 /// An app's record of a trip that was accepted as the last one ended gives that up unasked, as it would in one file.
 const HANDOVER_S: f64 = 300.0;
 /// With less of its length than one of so many orders has, a trip would seem to pay far too well.
-const MOST_AT_ONCE: f64 = 4.0;
+const MOST_AT_ONCE: u32 = 4;
 const LONGEST_S: i64 = u16::MAX as i64;
 
 /// Some trip's time on the wall clock, and whose it is.
@@ -58,27 +58,33 @@ pub(super) fn stack<P: Copy>(saved: &HashMap<Tag, P>, file: &[Sent], standings: 
     let during = |own: Span<usize>| {
         Vec::from_iter(own.meets(&busy).filter(|it| it.of.1.is_none_or(|is_shared| is_shared && shares(&file[own.of]))))
     };
-    let kept_s = |own: Span<usize>, new: &[Span<usize>]| {
+    let kept_s = |own: Span<usize>, saved: &[Span<_>], new: &[Span<usize>]| {
         let peers = own.meets(new).filter(|it| it.of != own.of && shares(&file[it.of]) && shares(&file[own.of]));
-        let whole = f64::from(file[own.of].whole_s());
-        let kept = (whole - own.gives_up(&during(own), &Vec::from_iter(peers))).round();
-        (MOST_AT_ONCE * kept >= whole).then_some(kept as u32)
+        (f64::from(file[own.of].whole_s()) - own.gives_up(saved, &Vec::from_iter(peers))).round().max(1.0) as u32
     };
     let word = |own: Span<usize>| {
-        let (sent, common) = (&file[own.of], own.gives_up(&during(own), &[]));
+        let (sent, saved) = (&file[own.of], during(own));
+        let common = own.gives_up(&saved, &[]);
         let is_handover = !sent.is_typed() && common <= HANDOVER_S && 2.0 * common <= sent.whole_s().into();
-        if is_handover { Some(true) } else { sent.traits?.is_at_once }
+        if saved.is_empty() || is_handover { Some(!saved.is_empty()) } else { sent.traits?.is_at_once }
     };
-    let is_within =
-        |&own: &Span<usize>| !during(own).is_empty() && word(own) != Some(false) && kept_s(own, &new).is_none();
-    let staying = Vec::from_iter(new.iter().copied().filter(|it| !is_within(it)));
+    let stays = |&own: &Span<usize>| {
+        word(own) == Some(false) || MOST_AT_ONCE * kept_s(own, &during(own), &new) >= file[own.of].whole_s()
+    };
+    let staying = Vec::from_iter(new.iter().copied().filter(stays));
+    // What its file had a trip give to one that is not sent, it gets back.
+    let sent = HashSet::<_>::from_iter(staying.iter().map(|it| it.of));
+    let unsent = (0..file.len()).filter(|at| shares(&file[*at]) && !sent.contains(at));
+    let mut unsent = Vec::from_iter(unsent.map(|at| Span::new(&file[at].tag, at)));
+    unsent.sort_by_key(|it| it.start);
     for &own in &new {
-        let Some(place) = during(own).first().map(|it| it.of.0) else { continue };
-        let kept_s = kept_s(own, &staying).filter(|_| !is_within(&own));
-        standings[own.of] = match word(own) {
-            None => Standing::Beside(place, kept_s),
-            Some(true) => kept_s.map_or(Standing::Within(place), Standing::Shortened),
-            Some(false) => Standing::New,
+        let saved = during(own);
+        let kept = |saved| sent.contains(&own.of).then(|| kept_s(own, saved, &staying));
+        let is_owed = shares(&file[own.of]) && own.meets(&unsent).next().is_some();
+        standings[own.of] = match (word(own), saved.first().map(|it| it.of.0)) {
+            (None, Some(place)) => Standing::Beside(place, kept(&saved)),
+            (Some(true), Some(place)) => kept(&saved).map_or(Standing::Within(place), Standing::Shortened),
+            _ => kept(&[]).filter(|_| is_owed).map_or(Standing::New, Standing::Shortened),
         };
     }
 }
