@@ -223,7 +223,8 @@ impl Tally {
                 line["error"] = error.to_string().into();
                 self.failed += 1;
                 self.progress.say(format!("Not saved: the {rows} trips from row {first_row} ({driver_id}): {error}"));
-                let refused = matches!(error, LoadError::Contribute(ContributeError::Refused(_)));
+                let refused =
+                    matches!(error, LoadError::Contribute(ContributeError::Refused(_) | ContributeError::Overtaken));
                 if self.failure.as_ref().is_none_or(|(was_refused, _)| refused && !was_refused) {
                     self.failure = Some((refused, error.to_string()));
                 }

@@ -72,6 +72,11 @@ pub enum ContributeError {
     /// Each would then keep so many seconds, or else be left out.
     #[error("{} trips overlap saved ones", .0.len())]
     Overlapping(Vec<(usize, Option<u32>)>),
+    /// An upload of it may have been saved, and then withdrawn. Its batch is lost, so nothing shows whether it was.
+    #[error(
+        "its driver has withdrawn since it was sent, and it may have been among those trips. Send it again if it is to count"
+    )]
+    Overtaken,
     /// t+1 members refuse it, so at least one honest member does.
     #[error("the committee refuses it: {0}")]
     Refused(Refusal),
@@ -86,13 +91,18 @@ struct Sending<'a> {
     drafts: Vec<Begun<'a>>,
 }
 
-/// An upload that may have left, and its trips.
-type Begun<'a> = (Arc<Draft>, Vec<&'a (Tag, Trip)>);
+/// An upload that may have left.
+struct Begun<'a> {
+    draft: Arc<Draft>,
+    trips: Vec<&'a (Tag, Trip)>,
+    /// The log's position when it was made.
+    since: Position,
+}
 
 impl Sending<'_> {
     /// The positions of those that are saved, and how many different trips they have.
     fn saved(&self, driver: &Driver) -> (Vec<Position>, usize) {
-        let saved = self.drafts.iter().filter_map(|(draft, trips)| Some((draft.saved_at(driver)?, trips)));
+        let saved = self.drafts.iter().filter_map(|it| Some((it.draft.saved_at(driver)?, &it.trips)));
         let (positions, trips): (Vec<_>, Vec<_>) = saved.unzip();
         (positions, HashSet::<_>::from_iter(trips.into_iter().flatten()).len())
     }
@@ -288,13 +298,17 @@ impl Courier {
             if self.finish_withdrawal(partition, committee, driver, current.tip.moment).await {
                 continue;
             }
+            let withdrawn = current.state.exclusions().withdrawn_by(&driver.pseudonym()).map(|it| *it.end()).max();
+            if sending.drafts.iter().any(|it| withdrawn > Some(it.since)) {
+                return Err(ContributeError::Overtaken);
+            }
             let dealt = new.iter().zip(&shortened).map(|(whole, shortened)| shortened.as_deref().unwrap_or(whole));
             let draft = Arc::new(self.draft(committee, driver, &Vec::from_iter(dealt))?);
-            sending.drafts.push((draft.clone(), new));
+            sending.drafts.push(Begun { draft: draft.clone(), trips: new, since: current.state.position() });
             self.upload((current.state.era(), partition), driver, &draft).await.map_err(ContributeError::Refused)?;
             if let Some(position) = draft.saved_at(driver) {
                 (signed, is_current) = (Some(position), true);
-            } else {
+            } else if draft.has_lost_to_rival(driver) {
                 sending.drafts.pop();
             }
         }

@@ -111,6 +111,12 @@ impl Draft {
         (known.link == link(known.record, known.position, Some(self.papers()?.digest()))).then_some(known.position)
     }
 
+    /// Whether another upload is known to have its sequence number. The link of one that is lost does not say whose it is.
+    pub fn has_lost_to_rival(&self, driver: &Driver) -> bool {
+        let known = driver.chain.uploads.get(self.manifest.sequence as usize);
+        known.is_some_and(|it| it.link != link(it.record, it.position, None)) && self.saved_at(driver).is_none()
+    }
+
     /// A stretch of the upload's vector. Only the rows that it touches are encoded.
     fn encode(&self, wanted: Range<usize>) -> Vec<Fp> {
         let (mut elements, mut start) = (vec![Fp::ZERO; wanted.len()], 0);
