@@ -55,3 +55,17 @@ No fix was found. These were thought through, and none was built.
 | Take `--unrescued` only once all but t of the roster have registered since the decree, so that no heir can be away whole | An heir may be made of nodes that joined in the dropped blocks. And the decree usually follows the loss of many nodes, who never register, so the partition would be stuck for good. |
 | Count the silent nodes in the refusal | It is a warning, and groups that insist have had one. |
 | Heirs keep their shares after the batches are given up, and the log takes back the trips whose tags are new | Shares that nobody erases add up to a quorum over the years, withdrawn trips among them. And the answers in between would stay as they were. |
+
+## The third idea, built
+
+The log was changed to take an heir's deed after the give-up, and to count the kept batches again. The expected failure then passed. It was tried on a batch of nine drivers and 72 rows, who send their trips again as they are told to, before the heir returns.
+
+| The partition had | Rows that count afterwards | Right | Records of the batch |
+| --- | --- | --- | --- |
+| a later batch of 8 rows too | 152 | 80 | kept |
+| nothing else | 144 | 72 | forgotten at the give-up, so no member can prove whose rows they are |
+
+So it turned a loss that every answer declares into a wrong answer, and was taken out. Leaving out the old uploads of whoever has uploaded since would mend the first row, but not the second. It would also hand an analyst two versions that differ by just the drivers who did not return, which may be one.
+And the old council's key would have to count for ever ([K46](K46-old-councils-forge.md)), with nothing left to say that a partition has too few holders.
+
+**So no fix is possible within the promises.** Until the heir shows its deed, the log's blocks are the same whether it is switched off or destroyed. If it is destroyed the groups must be able to give up, so they can in both cases. What follows must then be the same too: trips are sent again, and versions answered.

@@ -11,3 +11,7 @@
 **Fix.** From rules 4 on the supervisor does not watch `data`, since the child does, and seats and terms are listed whichever program runs.
 
 **Test.** `a_previous_program_that_keeps_the_manifest_is_left_to_erase_its_seats` in `network/upgrades/previous.rs`.
+
+**KC2** had the same cause. The supervisor listed again a part that the child had just retired, so a node that was killed or paused then waited for `accept-data`.
+
+**KC3.** A node that waited for its data before the switch had no page and no metrics, since only the later wait served them. Both do now. `a_node_that_waits_for_its_data_before_the_switch_…` shows it.

@@ -19,3 +19,6 @@ sound blocks was copied back. It is now opened without.
 **A wrong guess.** Damage to every member's epoch key looked like a loss, with no answer in 55 s. It is a rescue, which took between 60 and 80 s.
 
 **Left as it is.** If the last votes of all four members rot, the log waits for a decree. None of them can tell what it has signed.
+
+That is UL14, with an expected failure in `council/tests/council/damage.rs`. A second copy of the journal was thought through, and not built. Left to the kernel, it may lag after a power cut, which is just when every member's file is damaged together, and a quorum that resumed from it could sign twice.
+Synced, it doubles the syncs of every view. A note of the last vote alone is too little, since the members could then neither finish that view nor leave it.

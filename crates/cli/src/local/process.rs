@@ -66,11 +66,11 @@ pub fn spawn(program: &Path, folder: &Folder) -> anyhow::Result<Child> {
 
 /// Starts nodes, and waits until they listen. One that fails does not hold back the rest.
 pub async fn start(program: &Path, folders: &[Folder]) -> anyhow::Result<()> {
-    let mut started = Starting(Vec::new());
+    let (mut started, mut outcome) = (Starting(Vec::new()), Ok(()));
     for folder in folders {
-        started.0.push((folder, spawn(program, folder)?));
+        outcome = outcome.and(spawn(program, folder).map(|child| started.0.push((folder, child))));
     }
-    let (endpoint, mut outcome) = (Endpoint::client(&anonymous()), Ok(()));
+    let endpoint = Endpoint::client(&anonymous());
     while let Some((folder, child)) = started.0.last_mut() {
         outcome = listening(&endpoint, folder, child).await.and(outcome);
         started.0.pop();

@@ -206,7 +206,8 @@ fn local_start_gives_nothing_up_to_a_disk_that_is_stale_or_is_not_mounted() {
     books.load(&network, 10);
     network.kill(&[0]);
     link();
-    network.local("start", "0").fails(3, "to be unmounted");
+    network.local("start", "").fails(3, "to be unmounted");
+    assert_eq!(network.running(), [1, 2, 3]);
 
     unlink();
     copy(&network, 0, disk.path().into());

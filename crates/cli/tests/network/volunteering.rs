@@ -14,7 +14,7 @@ use serde_json::{Value, json};
 use crate::harness::{Cooperative, Ran, eventually};
 use crate::jobs::{loaded, logged};
 
-fn get(address: SocketAddr, path: &str) -> String {
+pub fn get(address: SocketAddr, path: &str) -> String {
     let (mut answer, request) = (String::new(), format!("GET {path} HTTP/1.1\r\nconnection: close\r\n\r\n"));
     let exchange = |mut stream: TcpStream| stream.write_all(request.as_bytes()).and(stream.read_to_string(&mut answer));
     _ = TcpStream::connect(address).and_then(exchange);

@@ -25,6 +25,7 @@ pub(crate) mod spare;
 mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Mutex;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -114,8 +115,8 @@ impl Folder {
     /// Lists what is there, and puts that on record.
     fn take_stock(&self) -> Result<(), FileError> {
         self.list_new_parts()?;
-        earlier::forget_notes(self.dir()?)?;
-        self.write_pulse(&lock(self.inventory()), 0)
+        _ = self.write_pulse(&lock(self.inventory()), 0);
+        earlier::forget_notes(self.dir()?)
     }
 }
 
@@ -250,15 +251,22 @@ fn begin(folder: &Folder) -> Result<(), FileError> {
 
 /// Waits until `data` is whole or empty, and opens it or the spare folder.
 pub async fn await_data(folder: &Folder) -> Result<(), FileError> {
-    let displaced = lock(&INHERITED).clone();
-    take_up(folder, displaced).await.inspect(|()| lock(&INHERITED).clear())
+    take_up(folder, &INHERITED).await
 }
 
-async fn take_up(folder: &Folder, mut displaced: Displaced) -> Result<(), FileError> {
+/// The `displaced` parts are kept for another try if this fails.
+async fn take_up(folder: &Folder, displaced: &Mutex<Displaced>) -> Result<(), FileError> {
     let (node, mut told, mut bytes) = (folder.dir()?, None, None);
     let parts = loop {
-        match examine(folder, &displaced)? {
+        // Their disk may have died, or been pulled out.
+        lock(displaced).retain(|(_, dir)| dir.list().is_ok());
+        let found = examine(folder, &lock(displaced))?;
+        match found {
             Storage::Lacking(why) => {
+                if why.has_any(UNMOUNTED) {
+                    // A handle would keep that disk busy.
+                    lock(displaced).clear();
+                }
                 if told.replace(why.clone()).as_ref() != Some(&why) {
                     tracing::error!("waiting for {}", folder.advice(&why));
                 }
@@ -273,6 +281,7 @@ async fn take_up(folder: &Folder, mut displaced: Displaced) -> Result<(), FileEr
                 let spare = node.make_folder(spare::SPARE)?;
                 tracing::warn!(spare = %spare.path().display(), "`data` is empty, so this node runs beside it for now");
                 folder.settle_in(true);
+                lock(displaced).clear();
                 return node.remove(PULSE).and_then(|()| begin(folder));
             }
             Storage::Unlisted => break Vec::new(),
@@ -282,12 +291,11 @@ async fn take_up(folder: &Folder, mut displaced: Displaced) -> Result<(), FileEr
     folder.settle_in(false);
     lock(folder.inventory()).hold(parts);
     // One that nothing has taken the place of was moved away, or given up.
-    displaced.retain(|(name, _)| node.has(name).unwrap_or(true));
+    lock(displaced).retain(|(name, _)| node.has(name).unwrap_or(true));
     make(folder)?;
     // The disk goes on record only afterwards, so it counts as stale until it has everything.
-    for (name, from) in &displaced {
-        merge::merge(folder, name, from)?;
-    }
+    lock(displaced).iter().try_for_each(|(name, from)| merge::merge(folder, name, from))?;
+    lock(displaced).clear();
     spare::give_up(folder)?;
     begin(folder)
 }

@@ -21,6 +21,7 @@ use tokio::time::sleep;
 
 use super::{PATIENCE, POLL, order, probe};
 use crate::patience::patiently;
+use crate::status;
 
 /// Set for a child, to its parent's rules.
 const PARENT: &str = "LEDGERLINE_SUPERVISOR";
@@ -59,7 +60,11 @@ pub(crate) async fn run_previous(folder: &Folder, rules: Rules) -> Result<bool, 
     loop {
         // Each turn opens `data` afresh. The first release would run on a bare mount point, and this one adopt what it left there.
         let folder = &Folder::new(folder.path().into());
-        patiently(|| storage::await_data(folder)).await?;
+        tokio::select! {
+            biased;
+            found = patiently(|| storage::await_data(folder)) => found?,
+            never = status::serve_while_waiting(folder) => match never {},
+        }
         patiently(async || match_log(folder)).await?;
         if folder.rules()? == Rules::current() || is_ordered(folder).unwrap_or(false) {
             return Ok(false);

@@ -1,6 +1,7 @@
 //! When this program takes a node over from the previous one, for which a script stands in.
 
 use std::fs;
+use std::net::SocketAddr;
 use std::os::unix::fs::symlink;
 use std::path::PathBuf;
 use std::process::{Child, Command};
@@ -11,7 +12,7 @@ use ledgerline_client::{Client, files};
 use ledgerline_committee::SigningKey;
 use ledgerline_ledger::{Entry, Resolution, Resolved, Rules};
 use ledgerline_messages::wire;
-use ledgerline_node::Folder;
+use ledgerline_node::{Config, Folder};
 use ledgerline_sharing::Seed;
 use tokio::time::timeout;
 
@@ -299,4 +300,17 @@ fn councillors_whose_unmarked_data_was_swapped_before_this_program_came_do_not_s
             old.network.run(&["node", "run", node.path().to_str().unwrap()]).fails(1, "it is another node's");
         }
     }
+}
+
+#[test]
+fn a_node_that_waits_for_its_data_before_the_switch_says_so_in_its_metrics() {
+    let old = Recorded::unpack_under(Rules(4), "study").reserved();
+    let node = folders(old.network.dir()).unwrap().swap_remove(0);
+    let usual = node.config().unwrap();
+    let status = SocketAddr::new(usual.listens_on().ip(), usual.listens_on().port() + 3);
+    node.configure(&Config { status: Some(status), ..usual }).unwrap();
+    fs::remove_dir_all(node.data().join("log")).unwrap();
+    let supervisor = Supervisor::start(&old, Rules(4), &node);
+    supervisor.awaits("waiting for a disk");
+    eventually("it is unhealthy", || crate::volunteering::get(status, "/metrics").contains("\nledgerline_healthy 0\n"));
 }

@@ -49,7 +49,7 @@ impl Machine {
     async fn start_again(&self, running: &Folder) -> Folder {
         assert!(matches!(watch(running.clone()).await, Err(NodeError::Moved)));
         let folder = self.folder();
-        take_up(&folder, running.displaced()).await.map(|()| folder).unwrap()
+        take_up(&folder, &running.displaced().into()).await.map(|()| folder).unwrap()
     }
 }
 
@@ -122,6 +122,28 @@ async fn a_stale_disk_can_be_accepted_and_a_copy_of_that_is_not_stale() {
     unmount();
     let _unmount = machine.cover("", &second);
     machine.start().await;
+}
+
+#[tokio::test]
+async fn a_node_lets_go_of_a_disk_that_was_unmounted_and_does_without_one_that_has_died() {
+    for has_died in [false, true] {
+        let (machine, _) = Machine::signing().await;
+        let disk = machine.other_disk();
+        let [first, second] = ["first", "second"].map(|name| disk.path().join(name));
+        [&first, &second].into_iter().for_each(|to| copy(&machine.data(""), to));
+        let unmount = machine.cover("", &first);
+        let (running, folder) = (machine.start().await, machine.folder());
+        unmount();
+        let displaced = Mutex::new(running.displaced());
+        let handle = lock(&displaced)[0].1.path().to_owned();
+        if has_died {
+            let (_unmount, _dead) = (machine.cover("", &second), faults::fail(&handle, faults::Call::Read));
+            take_up(&folder, &displaced).await.unwrap();
+        } else {
+            assert!(timeout(LOOK, take_up(&folder, &displaced)).await.is_err());
+        }
+        assert!(lock(&displaced).is_empty());
+    }
 }
 
 /// It has signed for batch 1 since `data` was emptied. The function puts the files back.
