@@ -19,3 +19,11 @@ Until the switch an earlier program signs, and counts no pulse.
 The expected failure had the node wait after a move, which nothing can tell from a deletion if it goes to another disk. The second network test takes its place.
 
 **Cost.** Each signature for shares, and each rise of `vouched`, overwrites 40 bytes in about six files, unsynced. A merge reads back the disk's shares before the node starts. A stopped node no longer starts by itself on a stale copy, or a first blank disk, that is mounted over its `data`.
+
+## What a test of this fix found
+
+- **KD6.** `cp -a` brings marks and keys before segments. A node in its spare restarted at the first file, found `data` whole, and never saw the rest: with three members of four, jobs were refused until a restart. Only a node that had *waited* used to wait for `data` to stop growing. Now so does any that has a second folder.
+- **KD5.** Moving to the spare deleted the pulse, to let a blank disk follow. Every older copy was then ahead. The pulse now stays, a blank disk is excused by the spare itself, and a merge counts as a signature.
+- **KD1.** A blank disk over `seats` or `log` alone, or a copy from before a handoff, lacks parts that the manifest lists, so the node waited. A part that is still there under the mount is now not missed. One that was moved away still is.
+
+Each has a test in `second_folders.rs`, and so has a handle that kept an unmounted disk busy.

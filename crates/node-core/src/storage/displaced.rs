@@ -8,9 +8,9 @@ use std::process::Command;
 use std::sync::{LazyLock, Mutex};
 
 use ledgerline_client::lock;
-use ledgerline_disk::Dir;
+use ledgerline_disk::{Dir, FileError};
 
-use super::parts::is_within;
+use super::parts::{Part, is_shown_in, is_within};
 use crate::Folder;
 
 /// Has a line of `DESCRIPTOR NAME` for each.
@@ -32,6 +32,14 @@ pub(super) static INHERITED: LazyLock<Mutex<Displaced>> = LazyLock::new(|| {
     };
     Mutex::new(std::env::var(VARIABLE).unwrap_or_default().lines().filter_map(inherit).collect())
 });
+
+/// Whether a part is still there, under a mount. One that was only moved away may come back over whatever is put in its place.
+pub(super) fn lies_covered(node: &Dir, displaced: &[(String, Dir)], name: &str) -> Result<bool, FileError> {
+    let Some((outer, dir)) = displaced.iter().find(|(outer, _)| is_within(name, outer)) else { return Ok(false) };
+    let found = dir.folder(format!(".{}", &name[outer.len()..]))?;
+    Ok(Part::open(node, outer)?.is_some_and(|it| it.is_mounted)
+        && found.map_or(Ok(false), |it| is_shown_in(&it, name))?)
+}
 
 impl Folder {
     /// The outermost of the parts that the node has run on, and whose paths now lead elsewhere.

@@ -120,7 +120,7 @@ impl Folder {
     }
 }
 
-/// A part may be stale if what it has `displaced` is at hand.
+/// A disk may be stale, or lack parts, if what it has `displaced` is at hand and has them.
 fn examine(folder: &Folder, displaced: &[(String, Dir)]) -> Result<Storage, FileError> {
     folder.check_owner()?;
     let node = folder.dir()?;
@@ -142,9 +142,11 @@ fn examine(folder: &Folder, displaced: &[(String, Dir)]) -> Result<Storage, File
         match Part::open(node, name)? {
             _ if lacks.covers(name) && !was_mounted => {}
             None if was_empty(name) && !was_mounted => {}
+            None if displaced::lies_covered(node, displaced, name)? => {}
             None => lacks.add(name, MISSING),
             Some(part) if was_mounted && !part.is_mounted => lacks.add(name, UNMOUNTED),
             Some(_) if manifest.as_ref().is_none_or(|listed| !listed.contains(name)) => {}
+            Some(part) if !part.is_shown() && displaced::lies_covered(node, displaced, name)? => {}
             Some(part) if !part.is_shown() => lacks.add(name, "has been emptied"),
             Some(part) => parts.push(part),
         }
@@ -166,10 +168,10 @@ fn examine(folder: &Folder, displaced: &[(String, Dir)]) -> Result<Storage, File
 }
 
 /// The parts that have come to be on other disks, and were copied there before the node last signed. A blank disk in the place of
-/// another is none, since that is how a dead one is replaced.
+/// another is none, since that is how a dead one is replaced. Nor is one over a `data` that was empty.
 fn stale_disks(node: &Dir, mounts: &Mounts, listed: &[Part]) -> Result<Vec<String>, FileError> {
     let (recorded, data) = (pulse::count(node, PULSE)?, Part::open(node, DATA)?);
-    if mounts.contains_key(DATA) && spare::is_data_empty(node)? {
+    if (mounts.contains_key(DATA) || node.has(spare::SPARE)?) && spare::is_data_empty(node)? {
         return Ok(Vec::new());
     }
     let (all, mut stale) = (|| data.iter().chain(listed.iter().filter(|it| it.name != DATA)), Vec::<String>::new());
@@ -257,6 +259,8 @@ pub async fn await_data(folder: &Folder) -> Result<(), FileError> {
 /// The `displaced` parts are kept for another try if this fails.
 async fn take_up(folder: &Folder, displaced: &Mutex<Displaced>) -> Result<(), FileError> {
     let (node, mut told, mut bytes) = (folder.dir()?, None, None);
+    // It has then started again at the first sign of a change, which may be a copy that has only begun.
+    let has_second_folder = node.has(spare::SPARE)? || !lock(displaced).is_empty();
     let parts = loop {
         // Their disk may have died, or been pulled out.
         lock(displaced).retain(|(_, dir)| dir.list().is_ok());
@@ -274,7 +278,9 @@ async fn take_up(folder: &Folder, displaced: &Mutex<Displaced>) -> Result<(), Fi
             }
             // It may be amid its deletion.
             Storage::Emptied(why) if told.is_none() => told = Some(why),
-            _ if told.is_some() && bytes.replace(tree_bytes(&node.path().join(DATA))) != bytes => {
+            _ if (told.is_some() || has_second_folder)
+                && bytes.replace(tree_bytes(&node.path().join(DATA))) != bytes =>
+            {
                 sleep(STILLNESS).await
             }
             Storage::Emptied(_) => {
@@ -282,7 +288,7 @@ async fn take_up(folder: &Folder, displaced: &Mutex<Displaced>) -> Result<(), Fi
                 tracing::warn!(spare = %spare.path().display(), "`data` is empty, so this node runs beside it for now");
                 folder.settle_in(true);
                 lock(displaced).clear();
-                return node.remove(PULSE).and_then(|()| begin(folder));
+                return begin(folder);
             }
             Storage::Unlisted => break Vec::new(),
             Storage::Whole(parts) => break parts,
@@ -296,8 +302,12 @@ async fn take_up(folder: &Folder, displaced: &Mutex<Displaced>) -> Result<(), Fi
     // The disk goes on record only afterwards, so it counts as stale until it has everything.
     lock(displaced).iter().try_for_each(|(name, from)| merge::merge(folder, name, from))?;
     lock(displaced).clear();
-    spare::give_up(folder)?;
-    begin(folder)
+    spare::give_up(folder).and_then(|()| begin(folder))?;
+    if has_second_folder {
+        // Any other copy of this disk lacks what was merged.
+        folder.note_signing();
+    }
+    Ok(())
 }
 
 /// Opens the store in a seat's folder. One whose key is lost is set aside until Release, since the key may yet be found.

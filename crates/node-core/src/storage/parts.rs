@@ -90,6 +90,12 @@ impl Part {
     }
 }
 
+/// Whether a folder has what shows the part of some name.
+pub(super) fn is_shown_in(dir: &Dir, name: &str) -> Result<bool, FileError> {
+    let sign = Sign::of(name).unwrap_or(Sign::None);
+    Ok(sign == Sign::None || dir.list()?.iter().any(|file| sign.is(&file.name)))
+}
+
 /// Whether a file is a store's key, or a share of the council's.
 pub(super) fn is_secret(file: &str) -> bool {
     KEYS.contains(&file) || ledgerline_council::is_share(file)

@@ -53,7 +53,7 @@ impl Machine {
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_running_node_loses_nothing_to_a_stale_copy_that_is_mounted_over_any_part() {
     for name in ["", "seats", SEAT, STORE] {
         let (machine, running) = Machine::signing().await;
@@ -67,7 +67,20 @@ async fn a_running_node_loses_nothing_to_a_stale_copy_that_is_mounted_over_any_p
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
+async fn a_running_node_fills_a_blank_disk_over_a_part_unless_that_part_has_been_taken_elsewhere() {
+    for (name, is_taken) in [("seats", false), (SEAT, false), (STORE, false), ("seats", true), (STORE, true)] {
+        let (machine, running) = Machine::signing().await;
+        let _put_back = is_taken.then(|| machine.take(&entries(&machine.data(name))));
+        let disk = machine.other_disk();
+        let _unmount = machine.cover(name, disk.path());
+        let started = timeout(LOOK * 60, take_up(&machine.folder(), &running.displaced().into())).await;
+        assert_eq!(started.map(Result::unwrap).is_err(), is_taken, "{name}");
+        assert!(is_taken || machine.held() == [0], "{name}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_node_that_began_afresh_has_both_its_old_shares_and_its_new_once_the_disk_is_mounted() {
     for is_manifest_damaged in [false, true] {
         let (machine, _) = Machine::signing().await;
@@ -85,7 +98,7 @@ async fn a_node_that_began_afresh_has_both_its_old_shares_and_its_new_once_the_d
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_stopped_node_waits_at_a_new_disk_just_if_that_lacks_what_it_has_signed_for() {
     for (name, is_blank) in [("", false), ("", true), ("seats", false), (SEAT, false)] {
         let (machine, running) = Machine::signing().await;
@@ -109,7 +122,7 @@ async fn a_stopped_node_waits_at_a_new_disk_just_if_that_lacks_what_it_has_signe
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_stale_disk_can_be_accepted_and_a_copy_of_that_is_not_stale() {
     let (machine, running) = Machine::signing().await;
     let disk = machine.other_disk();
@@ -124,7 +137,7 @@ async fn a_stale_disk_can_be_accepted_and_a_copy_of_that_is_not_stale() {
     machine.start().await;
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_node_lets_go_of_a_disk_that_was_unmounted_and_does_without_one_that_has_died() {
     for has_died in [false, true] {
         let (machine, _) = Machine::signing().await;
@@ -173,6 +186,22 @@ async fn a_node_whose_data_was_emptied_starts_by_itself_and_has_everything_once_
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_node_leaves_its_spare_only_once_the_files_have_all_come_and_then_knows_an_earlier_copy_for_stale() {
+    let (machine, _, put_back) = in_spare().await;
+    put_back();
+    let (disk, folder) = (machine.other_disk(), machine.folder());
+    copy(&machine.data(""), &disk.path().join("copy"));
+    let mut starting = std::pin::pin!(await_data(&folder));
+    for length in 1..9 {
+        fs::write(machine.data("node.log"), vec![1; length]).unwrap();
+        assert!(timeout(LOOK, &mut starting).await.is_err(), "it starts amid the copy");
+    }
+    starting.await.unwrap();
+    let _unmount = machine.cover("", &disk.path().join("copy"));
+    assert!(machine.waits(), "it takes a stale copy");
+}
+
+#[tokio::test(start_paused = true)]
 async fn no_crash_amid_a_merge_loses_anything() {
     for last in 0.. {
         let (machine, _, put_back) = in_spare().await;
@@ -188,7 +217,7 @@ async fn no_crash_amid_a_merge_loses_anything() {
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_backup_that_has_dropped_empty_folders_is_whole() {
     let (machine, running) = Machine::running().await;
     running.erase_part(SEAT, || fs::remove_dir_all(machine.data(SEAT))).unwrap();
@@ -196,7 +225,7 @@ async fn a_backup_that_has_dropped_empty_folders_is_whole() {
     machine.start().await;
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_part_is_erased_though_a_full_disk_refuses_even_to_overwrite() {
     let (machine, running) = Machine::running().await;
     let (segment, key) = (machine.data(FILES[3]), fs::File::open(machine.data(FILES[2])).unwrap());
