@@ -203,6 +203,8 @@ features! {
         LentSlots,
         /// An object is given up only if its committee has just found it lost too.
         Recounts,
+        /// Heirs can give the log the objects that only dropped blocks had confirmed.
+        Heirlooms,
         /// An approved job that is refused with nothing opened gives its uploads back.
         ReturnedUploads,
         /// Running figures go with their row group, and when the boundary moves back.

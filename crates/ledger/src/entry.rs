@@ -204,6 +204,8 @@ pub enum Entry {
     Deferral(Signed<crate::Deferral>),
     /// A majority of the member groups gives up unreadable objects, which 2t+1 members have just found lost.
     Recount(Resolved<Target>, Dated<crate::archive::Recount>),
+    /// An heir says which objects have the batches that dropped blocks retired.
+    Heirloom(Box<Signed<crate::archive::Heirloom>>),
 }
 
 impl Entry {
@@ -259,6 +261,7 @@ impl Entry {
             Self::JointAlarm(_) => Feature::JointAlarms,
             Self::HandedOn(_) => Feature::KeptSlots,
             Self::Recount(..) => Feature::Recounts,
+            Self::Heirloom(_) => Feature::Heirlooms,
             Self::Deferral(_) => Feature::Deferrals,
             _ => return Rules::FIRST,
         };

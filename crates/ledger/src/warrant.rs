@@ -158,6 +158,7 @@ fn is_forged(network: &Network, entry: &Entry) -> bool {
         Entry::Disclaimer(signed) => signed.verify(network).is_err(),
         Entry::Inability(signed) => signed.verify(network).is_err(),
         Entry::SlotRoom(signed) => signed.verify(network).is_err(),
+        Entry::Heirloom(signed) => signed.verify(network).is_err(),
         Entry::HandedOn(signed) => signed.verify(network).is_err(),
         Entry::Deferral(signed) => signed.verify(network).is_err(),
         Entry::Reading(signed) => signed.verify(network).is_err(),

@@ -20,6 +20,7 @@ use crate::archiving::{await_archived, load_objects};
 use crate::decrees::{FOUNDERS, all_hold, back_up_logs, lag, pass, recover, start};
 use crate::handoffs::{await_no_handoff, names_in};
 use crate::harness::{Cooperative, DEADLINE, eventually, in_time};
+use crate::jobs::logged;
 use crate::log::connect;
 use crate::lost_records::batches_for;
 use crate::packs::{PACKING, pack_all, pack_all_but};
@@ -130,22 +131,29 @@ async fn trips_that_were_split_in_dropped_blocks_and_then_packed_by_one_half_sti
     all_count(&network, &rows);
 }
 
-/// The log has so many batches, of which the last four fill the window. The dropped blocks retire two more, and hand on only a later table.
-fn retire_in_dropped_blocks(batches: u64) -> (Cooperative, Vec<Row>) {
+/// The log has so many batches, of which the last four fill the window, and then so many trips in one more. The dropped blocks retire
+/// two batches more, and hand on only a later table.
+fn retire_in_dropped_blocks(batches: u64, more_trips: u64) -> (Cooperative, Vec<Row>) {
     let network = Cooperative::up(&format!("{UNGUARDED} --committee 4 --nodes 4 --council 4 {}", retiring()));
-    let (rows, retired) = (load_objects(&network, batches as usize, 1), batches.saturating_sub(4));
+    let (mut rows, retired) = (load_objects(&network, batches as usize, 1), batches.saturating_sub(4));
     if batches >= 4 {
         await_archived(&network, batches);
     }
     await_destroyed(&network, retired);
+    // They share an object with the first batch that is dropped.
+    let further = if more_trips > 0 { batches } else { 0 };
+    if more_trips > 0 {
+        rows.extend(of_one_driver(&network, more_trips, 3));
+        network.load(&rows[80 * batches as usize..]).ok();
+    }
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let (client, _entered) = (runtime.block_on(connect(&network)), runtime.enter());
     runtime.block_on(async { pass(&network, &client, &FOUNDERS, all_hold(&client, Position(0)).await).await });
     let put_back = back_up_logs(&network, FOUNDERS);
     network.local("add", "4 --no-council").ok();
     network.local("leave", "0 1 2 3 --shares-only --timeout 180s").ok();
-    load_objects(&network, (retired + 6 - batches) as usize, 2);
-    await_destroyed(&network, retired + 2);
+    load_objects(&network, (retired + further + 6 - batches) as usize, 2);
+    await_destroyed(&network, retired + further + 2);
     decree_from_long_ago(&network, put_back);
     (network, rows)
 }
@@ -153,15 +161,25 @@ fn retire_in_dropped_blocks(batches: u64) -> (Cooperative, Vec<Row>) {
 #[test]
 #[ignore = "takes six epochs of real time; run by `make check-slow`"]
 fn trips_that_were_retired_in_dropped_blocks_still_count() {
-    let (network, rows) = retire_in_dropped_blocks(6);
+    let (network, rows) = retire_in_dropped_blocks(6, 0);
     all_count(&network, &rows);
 }
 
 #[test]
 #[ignore = "takes five epochs of real time; run by `make check-slow`"]
 fn so_do_those_of_a_partitions_first_retirement() {
-    let (network, rows) = retire_in_dropped_blocks(4);
+    let (network, rows) = retire_in_dropped_blocks(4, 0);
     all_count(&network, &rows);
+}
+
+#[test]
+#[ignore = "takes four epochs of real time; run by `make check-slow`"]
+fn trips_that_were_both_archived_and_retired_in_dropped_blocks_still_count() {
+    let (network, rows) = retire_in_dropped_blocks(2, 5);
+    all_count(&network, &rows);
+    assert_eq!(batches_for(&network, &rows), 0);
+    let shown = logged(&network, network.running(), "showed the objects that dropped blocks have retired");
+    assert!(shown.iter().any(|it| it["end"] == 3), "the log had some of them: {shown:?}");
 }
 
 fn of_one_driver(network: &Cooperative, trips: u64, seed: u64) -> Vec<Row> {
@@ -335,18 +353,4 @@ fn no_member_sends_its_zeros_to_an_earlier_committee() {
         all
     };
     assert!(!runtime.block_on(in_time("it sends to its own committee", sends_all)));
-}
-
-mod open_bugs {
-    use super::*;
-
-    #[test]
-    #[ignore = "takes five minutes of real time; run by `make check-slow`"]
-    #[should_panic(expected = "the heirs wait for good")]
-    fn trips_that_were_both_archived_and_retired_in_dropped_blocks_still_count() {
-        let (network, rows) = retire_in_dropped_blocks(3);
-        let ran = network.run(&["query", "SELECT count(*) FROM trips", "--timeout", "180s"]);
-        assert_eq!(ran.code, Some(0), "the heirs wait for good");
-        all_count(&network, &rows);
-    }
 }

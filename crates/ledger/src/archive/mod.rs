@@ -7,6 +7,7 @@
 mod catalogue;
 mod directory;
 mod drafting;
+mod heirloom;
 mod recounting;
 mod reinstating;
 mod restoring;
@@ -21,6 +22,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 pub use self::catalogue::{Catalogued, Name, Scope, sample_hash};
 pub use self::directory::{Account, DirectoryRoot, KeyRange, Page, Proof, Tagged, link};
 pub use self::drafting::Draft;
+pub use self::heirloom::Heirloom;
 pub use self::recounting::Recount;
 pub(crate) use self::reinstating::Remains;
 pub use self::restoring::Reading;

@@ -80,6 +80,7 @@ impl State {
             Entry::Holding(claim) => self.claim(network, now, claim),
             Entry::Descent(descent) => self.descend(network, beacon, descent).map(|()| None),
             Entry::Bequest(bequest) => self.bequeath(network, beacon, now, bequest).map(|()| None),
+            Entry::Heirloom(word) => self.note_heirloom(network, word).map(|()| None),
             Entry::Resignation(resignation) => self.resign(network, resignation),
             Entry::Headway(headway) => self.note_headway(network, now, headway),
             Entry::Resharing(resharing) => self.reshare(network, now, resharing),

@@ -19,6 +19,7 @@ pub(crate) struct Fifth {
     pub passed: Arc<BTreeMap<PublicKey, crate::Passed>>,
     /// The slots that go back to each absent node, if it returns.
     pub lent: Arc<BTreeMap<PublicKey, super::slotting::Loan>>,
+    pub heirlooms: Arc<super::heirlooms::Words>,
     pub returns: super::returning::Returns,
     /// The standing study of each run that has held a sample, by the run's version.
     pub sampled_runs: Arc<std::collections::BTreeMap<crate::Position, crate::JobId>>,

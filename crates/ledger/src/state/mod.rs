@@ -13,6 +13,7 @@ mod fifth;
 mod filling;
 mod fourth;
 mod guessing;
+mod heirlooms;
 mod heirs;
 mod holding;
 mod packing;

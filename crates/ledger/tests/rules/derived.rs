@@ -1,4 +1,5 @@
 mod figures;
+mod heirlooms;
 mod lasting;
 mod model;
 mod packs;

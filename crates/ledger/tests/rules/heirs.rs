@@ -29,7 +29,7 @@ pub fn restart(log: &mut Log, from: &State, second: u8) -> Decreed {
 }
 
 /// The pages of a sitting committee's deed, as some council has endorsed them.
-fn deed(log: &Log, partition: PartitionId, key: u8, decreed: Option<&Decreed>) -> Vec<Entry> {
+pub fn deed(log: &Log, partition: PartitionId, key: u8, decreed: Option<&Decreed>) -> Vec<Entry> {
     let certified = endorsed(log, &snapshot(&log.state), [key; 96], decreed);
     let pages =
         Bequest::of(&log.network, &certified, partition, log.state.partition(partition).unwrap().tenure).unwrap();
