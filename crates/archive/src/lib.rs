@@ -20,7 +20,7 @@ mod slice;
 mod store;
 pub mod wire;
 
-pub use access::{AT_ONCE, Archive, Census, Losses, ReadError, Remade, Transport};
+pub use access::{AT_ONCE, Archive, Census, Fetched, Losses, ReadError, Remade, Transport};
 pub use code::{NEEDED, STRIPE};
 pub use copy::WholeCopy;
 pub use fragment::Fragment;

@@ -9,8 +9,14 @@ use crate::{Census, NEEDED, Name, SLOTS, Slot, SlotSet, Slots};
 /// Each further member waits until so many fewer are held. So t that shirk delay a repair, and two seldom make the same one.
 const LATER_BY: usize = 4;
 
+/// An object is late once it has so many fewer than it was due at. Among 800 owners that leaves about [`ENOUGH_SLOTS`]. Among few,
+/// to wait for that would undo what their higher threshold is for.
+const LATE_BY: usize = 64;
+
 /// So many of a member's repairs overlap, since slow owners can draw out the end of each.
 pub const AT_ONCE: usize = 8;
+/// So many of those read at once, since slow owners can draw that out too.
+pub const READS_AT_ONCE: usize = 3;
 
 /// With how many fragments left an object is due, among so many [owners](Slots::effective_owners). The fewer they are, the more each
 /// takes with it.
@@ -33,6 +39,8 @@ pub struct Repair {
     pub missing: SlotSet,
     /// How many slots have it.
     pub held: usize,
+    /// Whether it has waited for so long that repair is plainly behind.
+    pub is_late: bool,
 }
 
 impl Repair {
@@ -41,10 +49,10 @@ impl Repair {
         NEEDED + self.missing.count()
     }
 
-    /// What it takes of an [`allowance`], if each fragment has so many bytes. A scarce object's counts for a third, so those may
+    /// What it takes of an [`allowance`], if each fragment has so many bytes. A late object's counts for a third, so those may
     /// have three fifths of the link. Else liars who ask for every fragment keep the queue so long that one which they claim starves.
     pub fn cost(&self, fragment_bytes: usize) -> u64 {
-        let discount = if self.held <= ENOUGH_SLOTS { 3 } else { 1 };
+        let discount = if self.is_late { 3 } else { 1 };
         self.traffic() as u64 * fragment_bytes as u64 / discount
     }
 }
@@ -59,7 +67,8 @@ pub fn due(census: &Census, slots: &Slots, turn: impl Fn(&Name) -> usize) -> Vec
     for (&name, held) in census.held.iter().filter(|(name, _)| census.reaches(name)) {
         let (ease, missing) = (held.count() + LATER_BY * turn(&name), census.answered.without(held));
         if ease <= threshold && missing.count() > 0 {
-            due.push((ease, Repair { name, missing, held: held.count() }));
+            let is_late = held.count() <= ENOUGH_SLOTS.max(threshold - LATE_BY);
+            due.push((ease, Repair { name, missing, held: held.count(), is_late }));
         }
     }
     due.sort_by_key(|&(ease, _)| ease);

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use ledgerline_archive::repair::{AT_ONCE, Repair, allowance, due, in_fair_order};
-use ledgerline_archive::{Census, NEEDED, Name, ReadError, Remade, SLOTS};
+use ledgerline_archive::{Census, Fetched, NEEDED, Name, ReadError, Remade, SLOTS};
 use ledgerline_client::{lock, now_ms};
 use ledgerline_committee::Class;
 use ledgerline_committee::budget::Use;
@@ -125,13 +125,12 @@ impl Round<'_> {
     }
 
     /// It counts the object again first, since a fellow may have got there, and afterwards, since owners may only say that they store it.
-    async fn repair(&self, counts: &Counts, &Repair { name, held, .. }: &Repair, turn: usize) -> Option<()> {
+    async fn repair(&self, counts: &Counts, &Repair { name, is_late, .. }: &Repair, turn: usize) -> Option<()> {
         (self.credit.is_left() && self.began.elapsed() < 2 * self.period).then_some(())?;
-        let (node, class) = (&self.fragments.node, if held < ENOUGH_SLOTS { Class::Rescue } else { Class::Repair });
+        let (node, class) = (&self.fragments.node, if is_late { Class::Rescue } else { Class::Repair });
         let census = self.count(counts, class, name).await;
         let repair = due(&census, node.replica().current().state.slots(), |_| turn).pop()?;
-        let cost = |read: &Result<Remade, _>| read.as_ref().map_or(0, |remade| repair.cost(remade.fragment_len()));
-        let held = match self.credit.spend(self.remake(class, &repair), cost).await? {
+        let held = match self.remake(class, &repair).await? {
             Ok(remade) => {
                 // Slow owners can draw this out, so it takes no room from handoffs. A fragment on its way is held twice.
                 let memory = node.scheduler.charge(Use::Results, 2 * repair.missing.count() * remade.fragment_len());
@@ -151,12 +150,24 @@ impl Round<'_> {
         Some(())
     }
 
-    async fn remake(&self, class: Class, repair: &Repair) -> Result<Remade, ReadError> {
+    /// It is `None` if the allowance is spent.
+    async fn remake(&self, class: Class, repair: &Repair) -> Option<Result<Remade, ReadError>> {
         let node = &self.fragments.node;
         let archive = node.archive(class);
-        let header = archive.header(&repair.name).await?;
-        let _memory = node.scheduler.admit(class, Remade::memory(&header)).await;
-        archive.remake(&header, repair.missing).await
+        let header = match archive.header(&repair.name).await {
+            Ok(header) => header,
+            Err(error) => return Some(Err(error)),
+        };
+        let read = async {
+            let reading = node.scheduler.admit(class, Fetched::memory(&header)).await;
+            let fetched = archive.fetch_bytes(&header).await?;
+            let waiting = node.scheduler.charge(Use::Results, NEEDED * header.fragment_len());
+            drop(reading);
+            let _memory = node.scheduler.admit(class, Remade::memory(&header)).await;
+            drop(waiting);
+            archive.remake(fetched, repair.missing).await
+        };
+        self.credit.spend(repair.cost(header.fragment_len()), read).await
     }
 }
 

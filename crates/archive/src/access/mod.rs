@@ -64,6 +64,23 @@ pub struct Remade {
     slots: SlotSet,
 }
 
+/// An object's bytes, which its header bears out.
+pub struct Fetched {
+    header: Header,
+    stripes: Vec<u8>,
+}
+
+impl Fetched {
+    /// The most bytes that it takes to get them: the shards, and the stripes.
+    pub fn memory(header: &Header) -> usize {
+        2 * NEEDED * header.fragment_len()
+    }
+
+    fn rebuild(self) -> Result<Object, ReadError> {
+        Object::rebuild(&self.header, &self.stripes).map_err(|_| ReadError::Malformed)
+    }
+}
+
 impl Remade {
     /// The most bytes that it takes to make them: the object twice, and all its fragments.
     pub fn memory(header: &Header) -> usize {
@@ -135,24 +152,29 @@ impl<T: Transport> Archive<T> {
 
     /// A whole object, with all its fragments made again.
     pub async fn fetch(&self, header: &Header) -> Result<Object, ReadError> {
-        let (stripes, header) = (self.stripes(header, 0..header.stripes()).await?, header.clone());
-        self.transport.compute(move || Object::rebuild(&header, &stripes)).await.map_err(|_| ReadError::Malformed)
+        let fetched = self.fetch_bytes(header).await?;
+        self.transport.compute(|| fetched.rebuild()).await
     }
 
     /// Makes a repair. Returns the slots that now have their fragments too.
     pub async fn repair(&self, repair: &Repair) -> Result<SlotSet, ReadError> {
-        let header = self.header(&repair.name).await?;
-        Ok(self.deliver(self.remake(&header, repair.missing).await?).await)
+        let fetched = self.fetch_bytes(&self.header(&repair.name).await?).await?;
+        Ok(self.deliver(self.remake(fetched, repair.missing).await?).await)
     }
 
-    /// A repair's first half, which takes much [memory](Remade::memory).
-    pub async fn remake(&self, header: &Header, slots: SlotSet) -> Result<Remade, ReadError> {
-        let mut object = self.fetch(header).await?;
+    /// A repair's first step. Slow owners can draw this out.
+    pub async fn fetch_bytes(&self, header: &Header) -> Result<Fetched, ReadError> {
+        Ok(Fetched { header: header.clone(), stripes: self.stripes(header, 0..header.stripes()).await? })
+    }
+
+    /// Its second, which takes much [memory](Remade::memory), and waits for nobody.
+    pub async fn remake(&self, fetched: Fetched, slots: SlotSet) -> Result<Remade, ReadError> {
+        let mut object = self.transport.compute(|| fetched.rebuild()).await?;
         object.keep_only(&slots);
         Ok(Remade { object, slots })
     }
 
-    /// Its second, which holds only the missing fragments. Slow owners can draw this out.
+    /// Its last, which holds only the missing fragments. Slow owners can draw this out too.
     pub async fn deliver(&self, remade: Remade) -> SlotSet {
         self.put(&remade.object, &remade.slots).await
     }

@@ -234,7 +234,7 @@ fn an_object_outlives_a_roster_that_grows_from_4_nodes_to_100_and_is_wholly_repl
 fn a_node_can_spawn_a_repair() {
     fn is_send(_: impl Future + Send) {}
     let (owners, slots) = (InMemory::default(), Slots::default());
-    let repair = repair::Repair { name: Name(Digest::default()), missing: SlotSet::default(), held: 0 };
+    let repair = repair::Repair { name: Name(Digest::default()), missing: SlotSet::default(), held: 0, is_late: true };
     is_send(archive(&owners, &slots).repair(&repair));
     is_send(archive(&owners, &slots).census(&[]));
     assert_eq!(block_on(archive(&owners, &slots).repair(&repair)), Err(ReadError::TooFew { found: 0 }));

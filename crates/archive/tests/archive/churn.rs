@@ -9,7 +9,6 @@ use std::collections::BTreeMap;
 use ledgerline_archive::repair::{self, Repair};
 use ledgerline_archive::{Census, NEEDED, Name, SLOTS, Slot, SlotSet, Slots};
 use ledgerline_committee::PublicKey;
-use ledgerline_ledger::ENOUGH_SLOTS;
 use ledgerline_sharing::{Digest, Prg};
 
 use crate::*;
@@ -25,8 +24,9 @@ const FIRST_YEAR: usize = 12;
 const TENTH_YEAR: usize = 122;
 const FRAGMENT: usize = 66_000;
 /// The seconds between one member's repairs beside [slow liars](crate::slow). They can draw out the count by 8, the
-/// read by 18 and the sending by 36, or by 120 more in a class that links hold back. Only one is read at a time.
-const SLOW_RESCUE_S: i64 = 18;
+/// read by 18 and the sending by 36, or by 120 more in a class that links hold back. Reads overlap too, and so do not set the pace.
+const SLOW_RESCUE_S: i64 = (8 + 18 + 36_usize).div_ceil(repair::AT_ONCE) as i64;
+const _: () = assert!(18 / repair::READS_AT_ONCE as i64 <= SLOW_RESCUE_S);
 const SLOW_REPAIR_S: i64 = (8 + 18 + 36 + 120) / repair::AT_ONCE as i64;
 
 struct Node {
@@ -145,7 +145,7 @@ impl World {
                 if self.credit[seat] <= 0 {
                     break;
                 }
-                let seconds = if due.held < ENOUGH_SLOTS { SLOW_RESCUE_S } else { SLOW_REPAIR_S };
+                let seconds = if due.is_late { SLOW_RESCUE_S } else { SLOW_REPAIR_S };
                 let waiting = i64::from(self.dawdle) * allowance * self.scale as i64 * seconds / 1800;
                 self.credit[seat] -= waiting.max(due.cost(self.scale * FRAGMENT) as i64);
                 self.carry_out(due);
@@ -238,25 +238,20 @@ fn a_third_of_the_slots_can_destroy_one() {
     assert!(outcome.most_lying_slots > SLOTS / 3 && outcome.fewest_fragments < NEEDED);
 }
 
-/// The storms are those of the worst of four seeds.
-fn on_40_nodes(scale: usize) -> usize {
-    let (coins, claim) = (Prg::new(&SEED.derive(&2u64)), Claim::Every(2));
+/// The storms are those of a seed. Of the first six, 2 and 5 are the worst.
+fn on_40_nodes(scale: usize, seed: u64) -> usize {
+    let (coins, claim) = (Prg::new(&SEED.derive(&seed)), Claim::Every(2));
     play_in(World { dawdle: true, claim, scale, coins, ..World::new(40, 7, false) }).fewest_fragments
 }
 
 /// The log has so few owners keep no more than that.
 #[test]
 fn a_quarter_of_the_slots_starve_no_object_of_a_first_year_on_40_nodes() {
-    assert!(on_40_nodes(FIRST_YEAR) >= NEEDED);
+    assert!(on_40_nodes(FIRST_YEAR, 2) >= NEEDED);
 }
 
-mod open_bugs {
-    use super::*;
-
-    /// Nothing brings retired rows back when owners go.
-    #[test]
-    #[should_panic(expected = "an object was lost")]
-    fn an_archive_of_ten_years_outlasts_lying_slots_on_a_roster_that_has_shrunk_to_40() {
-        assert!(on_40_nodes(TENTH_YEAR) >= NEEDED, "an object was lost");
-    }
+/// Nothing brings retired rows back when owners go.
+#[test]
+fn an_archive_of_ten_years_outlasts_lying_slots_on_a_roster_that_has_shrunk_to_40() {
+    assert!([2, 5].into_iter().all(|seed| on_40_nodes(TENTH_YEAR, seed) >= NEEDED), "an object was lost");
 }

@@ -75,7 +75,8 @@ async fn slow_liars_cost_a_read_and_a_census_seconds_and_a_repair_one_timeout() 
             reading.push(seconds);
         }
         assert!(slow.owners.network().suspects.is_subset(&slow.liars));
-        let (sent, repairing) = timed(archive.repair(&Repair { name, missing: lying, held: 700 })).await;
+        let (sent, repairing) =
+            timed(archive.repair(&Repair { name, missing: lying, held: 700, is_late: false })).await;
         assert_eq!(sent, Ok(lying));
         println!("{nodes} nodes: a census takes {counting} s, reads {reading:?}, and a repair {repairing}");
         assert!(counting <= 10 && reading[0] <= 2 && reading[2] == 0 && repairing < PATIENCE.as_secs() + 7);

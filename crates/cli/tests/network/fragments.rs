@@ -8,7 +8,7 @@ use std::sync::Arc;
 use ledgerline_archive::{Object, Scope, Slot};
 use ledgerline_cli::local::folders;
 use ledgerline_committee::Class;
-use ledgerline_ledger::{PartitionId, Snapshot};
+use ledgerline_ledger::{Candidate, PartitionId, SLOTS, Snapshot};
 use ledgerline_node::{Config, Limits};
 use serde_json::{Value, json};
 use tokio::runtime::Runtime;
@@ -205,7 +205,7 @@ fn a_node_leaves_though_it_has_a_folder_for_the_fragments_of_an_archive_that_has
 
 /// Else anybody could fill every disk.
 #[test]
-fn owners_take_no_fragment_of_a_sound_object_that_the_log_does_not_list() {
+fn owners_take_no_fragment_of_a_sound_object_that_the_log_does_not_list_and_none_of_anothers_slot() {
     let network = archived_under(&format!("{USUAL_HOURS} --nodes 4"));
     let (name, slots) = (await_archived(&network, 1).last.name, Slot::all().take(16).collect());
     let stored = Runtime::new().unwrap().block_on(async {
@@ -215,9 +215,13 @@ fn owners_take_no_fragment_of_a_sound_object_that_the_log_does_not_list() {
         let (listings, scope) = (archive.read(&header, 0..=u64::MAX).await.unwrap(), header.scope().clone());
         let listed = Object::new(scope.clone(), listings.clone()).unwrap();
         let unlisted = Object::new(Scope { partition: PartitionId(1), ..scope }, listings).unwrap();
-        [archive.put(&listed, &slots).await.count(), archive.put(&unlisted, &slots).await.count()]
+        let (id, mut misled) = (archive.slots.owners()[0], client.follower().archive(Class::Job));
+        misled.slots.deal(&[Candidate { id, group: id, room: SLOTS }], SLOTS, &name.0, false);
+        let others = Slot::all().filter(|&slot| archive.slots.owner(slot) != Some(id)).take(16).collect();
+        [archive.put(&listed, &slots).await, archive.put(&unlisted, &slots).await, misled.put(&listed, &others).await]
+            .map(|stored| stored.count())
     });
-    assert_eq!((stored, (0..4).flat_map(|index| fragments(&network, index)).count()), ([16, 0], 1024));
+    assert_eq!((stored, (0..4).flat_map(|index| fragments(&network, index)).count()), ([16, 0, 0], 1024));
 }
 
 #[test]

@@ -96,7 +96,12 @@ impl Options {
         listings.sort_by_cached_key(|listing| sample_hash(&listing.upload.driver));
         ensure!(all == listings, "the object is wrong");
         ensure!(
-            meter.time(|| block_on(archive.repair(&Repair { name: header.name(), missing, held: due_at(NODES) })))?
+            meter.time(|| block_on(archive.repair(&Repair {
+                name: header.name(),
+                missing,
+                held: due_at(NODES),
+                is_late: false
+            })))?
                 == missing
         );
         let census = meter.time(|| block_on(archive.held(&[header.name(); 1000])));
