@@ -1,29 +1,30 @@
 //! Reading every fragment back once a day, and deleting those of objects that the log has dropped.
 
 use std::collections::BTreeSet;
+use std::iter;
 use std::sync::Arc;
 
 use ledgerline_archive::{DiskStore, Name, Slot};
 use ledgerline_client::blocking;
 use ledgerline_ledger::State;
-use ledgerline_sharing::{Prg, Seed};
+use ledgerline_sharing::{Digest, Seed};
 use tokio::time::{Instant, sleep};
 
 use crate::Fragments;
 
 const HOURS: u32 = 24;
-const AT_A_TIME: usize = 64;
 
 pub(crate) async fn run(fragments: &Fragments) {
     // What was in no catalogue a day ago. Nothing is gained by deleting it sooner.
     let mut doomed = BTreeSet::new();
     fragments.report_lacks().await;
-    loop {
-        sleep(fragments.hour()).await;
+    let lot = Seed::fresh();
+    for pause in iter::once(fragments.hour() / 60).chain(iter::repeat(fragments.hour())) {
+        sleep(pause).await;
         let Some(store) = fragments.shelves.open().await else { continue };
         // Damage seldom comes alone, so the first that is found hurries the rest of the round.
         let (mut unlisted, mut hurries) = (BTreeSet::new(), false);
-        for (slot, names) in shuffled(&store).await {
+        for (slot, names) in shuffled(&store, lot.clone()).await {
             let began = Instant::now();
             let dropped = fragments.unlisted(&names).await;
             let (store, gone) = (store.clone(), Vec::from_iter(dropped.intersection(&doomed).copied()));
@@ -39,18 +40,24 @@ pub(crate) async fn run(fragments: &Fragments) {
     }
 }
 
-/// All fragments, a few at a time and in a fresh order, so that a node which often restarts does not always read the same.
-async fn shuffled(store: &Arc<DiskStore>) -> Vec<(Slot, Vec<Name>)> {
-    let (store, mut coins) = (store.clone(), Prg::new(&Seed::fresh()));
-    let list = move || {
-        let mut all = Vec::new();
-        for slot in store.folders().unwrap_or_default() {
-            all.extend(store.names(slot).unwrap_or_default().chunks(AT_A_TIME).map(|names| (slot, names.to_vec())));
-        }
-        all.sort_by_cached_key(|_| coins.bytes::<8>());
-        all
-    };
-    blocking(list).await
+async fn shuffled(store: &Arc<DiskStore>, lot: Seed) -> Vec<(Slot, Vec<Name>)> {
+    let store = store.clone();
+    let names = |store: &DiskStore, slot| (slot, store.names(slot).unwrap_or_default());
+    blocking(move || in_order(&lot, store.folders().unwrap_or_default().into_iter().map(|it| names(&store, it)))).await
+}
+
+/// Some fragments, a 256th of a slot at a time. The lot is drawn at each start, so that a node which often restarts does not always read the same,
+/// and one that does not reads each at about the same hour.
+fn in_order(lot: &Seed, slots: impl Iterator<Item = (Slot, Vec<Name>)>) -> Vec<(Slot, Vec<Name>)> {
+    let (place, mut all) = (|slot: Slot, name: &Name| Digest::of("place in a scrub", &(lot, slot, name)), Vec::new());
+    for (slot, mut names) in slots {
+        names.sort_by_cached_key(|name| place(slot, name));
+        all.extend(
+            names.chunk_by(|a, b| place(slot, a).0[0] == place(slot, b).0[0]).map(|names| (slot, names.to_vec())),
+        );
+    }
+    all.sort_by_cached_key(|(slot, names)| place(*slot, &names[0]));
+    all
 }
 
 /// Says whether any was damaged.
@@ -89,5 +96,24 @@ impl Fragments {
             return BTreeSet::new();
         }
         lacks(&follower.catch_up().await.state).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How far through the round each of the first hundred comes, in percent.
+    fn places(lot: u8, objects: usize) -> Vec<usize> {
+        let names = Vec::from_iter((0..objects).map(|object| Name(Digest::of("object", &object))));
+        let order = in_order(&Seed([lot; 32]), Slot::all().take(1).map(|slot| (slot, names.clone())));
+        let order = Vec::from_iter(order.into_iter().flat_map(|(_, names)| names));
+        names[..100].iter().map(|name| 100 * order.iter().position(|it| it == name).unwrap() / order.len()).collect()
+    }
+
+    #[test]
+    fn a_fragment_keeps_its_place_in_the_round_as_others_come_but_not_after_a_restart() {
+        let furthest = |later: Vec<usize>| places(1, 5000).iter().zip(later).map(|(a, b)| a.abs_diff(b)).max().unwrap();
+        assert!(furthest(places(1, 5500)) <= 2 && furthest(places(2, 5000)) > 50);
     }
 }
