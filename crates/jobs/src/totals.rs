@@ -35,7 +35,7 @@ impl Post {
             .expect("partitions never go away")
             .boundary_for(self.work.began_ms)
             .clone();
-        let job = self.work.id.0;
+        let (job, partition) = (self.work.id.0, self.partition.0);
         let find = move || {
             let (exclusions, retired) = (current.state.exclusions(), (0..boundary.batches()).into());
             let batches = Ranges::from_iter(version.batches.iter().map(|saved| saved.number));
@@ -46,7 +46,7 @@ impl Post {
             let changing = Changing::new(&seat, figures, roll, summary);
             whole.extend(changing.unserved(&seat, &difference));
             let [added, subtracted] = [&difference.added, &difference.subtracted].map(Selection::rows);
-            tracing::info!(?job, added, subtracted, whole = whole.len(), "reading drivers' totals");
+            tracing::info!(?job, partition, added, subtracted, whole = whole.len(), "reading drivers' totals");
             Differing { changing, difference, whole }
         };
         self.work.compute(find).await

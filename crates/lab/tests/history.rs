@@ -27,6 +27,10 @@ fn median_driver(options: &str) -> Vec<BTreeMap<String, String>> {
     let served = jobs(&mut rounds.iter());
     let unaided = &served - &jobs(&mut fetches.iter());
     assert!(served.len() >= 6 && unaided.len() >= 3, "{options}: of {served:?} only {unaided:?} read no archive");
+    let place = |line: &BTreeMap<String, String>| (line["job"].clone(), line["partition"].clone());
+    let with_whole = BTreeSet::from_iter(rounds.iter().filter(|it| it["whole"] != "0").map(place));
+    let others = &BTreeSet::from_iter(rounds.iter().map(place)) - &with_whole;
+    assert!(others.is_disjoint(&fetches.iter().map(place).collect()), "{options}: the archive was read");
     rounds
 }
 
@@ -47,20 +51,18 @@ fn and_so_beside_liars_after_each_fault_and_where_there_was_a_summary_before() {
     }
 }
 
-/// Tells whether the job outlived a committee.
-fn long_read(options: &str) -> bool {
+fn long_read(options: &str) {
     let log = run(&format!("--scenario restoring --trips 720 --kbit 2500 {options}"));
     let mut tenures = BTreeMap::<_, BTreeSet<_>>::new();
     for fetch in lines(&log, "fetched archived rows") {
         tenures.entry(fetch["job"].clone()).or_default().insert(fetch["tenure"].clone());
     }
-    assert!(!tenures.is_empty(), "{options}: the archive was not read");
-    tenures.values().any(|it| it.len() > 1)
+    assert!(tenures.values().any(|it| it.len() > 1), "{options}: no handoff fell in the job");
 }
 
 #[test]
 fn a_long_read_of_the_archive_ends_though_its_committee_is_replaced_and_has_a_liar() {
-    assert!(long_read("--seed 0 --liar wrong-product"), "no handoff fell in the job");
+    long_read("--seed 0 --liar wrong-product");
 }
 
 #[test]
@@ -73,6 +75,22 @@ fn and_so_with_other_liars_or_new_members() {
         "--seed 4 --liar staller",
         "--seed 5 --liar wrong-transfer",
     ];
-    let outlived = runs.map(long_read);
-    assert!(outlived.iter().filter(|&&it| it).count() >= 3, "too few handoffs fell in the jobs: {outlived:?}");
+    runs.into_iter().for_each(long_read);
+}
+
+/// A named member is drawn again and again, since there are only four nodes.
+#[test]
+fn a_read_of_the_archive_ends_though_no_fetch_and_chunk_fit_in_an_epoch() {
+    for kbit in [1000, 300] {
+        run(&format!("--scenario restoring --trips 720 --kbit {kbit} --liar wrong-product --seed 0"));
+    }
+}
+
+#[test]
+fn a_partition_with_a_backlog_retires_the_objects_of_its_first_epoch_before_it_makes_more() {
+    let log = run("--scenario backlog --trips 1280 --kbit 4000 --seed 0");
+    let before = log.split_once("retiring objects").unwrap().0;
+    let (first_epoch, since) = before.split_once("stride=Release(0)").unwrap();
+    assert!(!first_epoch.contains("Table, index: 39"), "all twenty objects were made in one epoch");
+    assert!(!since.contains("kind: Table"), "objects went on being made");
 }

@@ -140,7 +140,8 @@ impl Post {
             match seat.archived(sought, Reading::CEILING as usize).await {
                 Ok(archived) => {
                     let (rows, pieces, took) = (archived.rows(), archived.pieces().len(), began.elapsed());
-                    tracing::info!(job = ?self.work.id.0, tenure = self.tenure, rows, pieces, ?took, "fetched archived rows");
+                    let (job, partition, tenure) = (self.work.id.0, self.partition.0, self.tenure);
+                    tracing::info!(?job, partition, tenure, rows, pieces, ?took, "fetched archived rows");
                     return Arc::new(Restoration::open(self, seat, archived));
                 }
                 Err(Unread::TooMany) => return self.end(Hindrance::Archive).await,

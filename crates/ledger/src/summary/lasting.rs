@@ -47,6 +47,12 @@ impl Partition {
         is_being_remade || self.confirmed_summary().is_some_and(|it| counts(it, end))
     }
 
+    /// Whether it has settled objects that cannot be retired until another generation has been made.
+    pub fn retirement_awaits_summary(&self) -> bool {
+        let end = self.lasting_end();
+        end > self.boundary().batches() && !self.is_counted(end) && self.lasting_summaries().all(|it| it.end() < end)
+    }
+
     /// Whether some batches include a page of the confirmed generation. Its holders are passed over only as a saved batch's are.
     pub fn has_confirmed_page(&self, batches: &Ranges) -> bool {
         self.confirmed_summary().is_some_and(|confirmed| confirmed.numbers().meets(batches))

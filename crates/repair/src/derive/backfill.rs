@@ -105,13 +105,13 @@ impl Deriver {
                 can_make.then(|| Due::of_row_group(partition, batch, sources)).filter(is_untried)
             })
         };
-        // One generation of the summary can follow another for hours, and the partition would fill up meanwhile.
+        // One generation of the summary can follow another for hours, and the partition would fill up meanwhile. So can objects.
         let is_to_archive = |due: &Due| due.batch().kind == Kind::Pack && partition.archive().has_begun();
         let table = TableDue::next(&self.seat, current, partition).map(|it| Due::Table(it.into())).filter(is_untried);
         let table = table.or_else(|| of_a_row_group().filter(is_to_archive));
         let page = || (own.tenure == partition.tenure).then(|| self.seat.next_page(&current.state, partition))?;
         let page = || page().map(|page| Due::Page(page.into())).filter(is_untried);
-        let first = partition.is_before_first_object().then(page).flatten();
+        let first = (partition.is_before_first_object() || partition.retirement_awaits_summary()).then(page).flatten();
         first.or(table).or_else(page).or_else(of_a_row_group)
     }
 

@@ -6,7 +6,8 @@ use std::time::Duration;
 use ledgerline_client::securing::{await_any, await_any_quorum};
 use ledgerline_committee::{Committee, PublicKey, Signature};
 use ledgerline_ledger::{
-    Custody, Entry, Extent, Handover, History, Partition, Ranges, Seats, Signed, Snapshot, State, Statement, Stride,
+    Custody, Entry, Extent, Handover, History, Job, Partition, Ranges, Seats, Signed, Snapshot, State, Statement,
+    Stride,
 };
 use ledgerline_messages::repair_sessions::Approve;
 use ledgerline_node_core::log::has_secured;
@@ -25,6 +26,10 @@ const TAIL: usize = 4;
 /// A job goes on under a new committee, but without its rows in play. So a routine Seat waits for the jobs that are running,
 /// but at most this long.
 const FOR_JOBS: Duration = Duration::from_secs(60);
+
+/// Restored rows end with their committee, so a job gains only from a tenure in which it can fetch, decrypt and sum some. That takes
+/// about three minutes on home lines.
+const FOR_RESTORING: Duration = Duration::from_secs(600);
 
 /// For how long Release waits for members who are being topped up, beyond the grace period.
 const FOR_TOP_UPS: Duration = Duration::from_secs(120);
@@ -53,6 +58,18 @@ fn for_jobs(epoch: Duration, age: Duration, oldest_job: Duration) -> Duration {
 /// again, which may take all its tenure. So a job that has made less than a round an epoch gets the time that it is behind by.
 fn for_rounds(epoch: Duration, run: Duration, logged: u32) -> Duration {
     if logged == 0 { Duration::ZERO } else { FOR_JOBS.min(run.saturating_sub(epoch.saturating_mul(logged + 1))) }
+}
+
+/// The same where jobs may have to restore rows. One that is behind gets a tenure that is long enough for that, unless every epoch is.
+fn for_restoring(epoch: Duration, run: Duration, logged: u32) -> Duration {
+    if run > epoch.saturating_mul(logged + 1) { FOR_RESTORING.saturating_sub(epoch) } else { Duration::ZERO }
+}
+
+/// Whether a handoff would leave a partition with no more members that serve. A named one stays if nobody can replace it.
+fn mends_nothing(partition: &Partition, current: &Snapshot) -> bool {
+    let serving = |committee| current.state.roster().serving(committee).count();
+    partition.incoming().is_some_and(|it| serving(&it.committee) <= serving(&partition.committee))
+        && is_of_use(partition, current)
 }
 
 /// Whether a partition's handoff can wait, because its sitting committee lacks at most a third of the members that it could lose.
@@ -183,16 +200,24 @@ impl Repairer {
             then.state.jobs().under_way().map(|it| then.tip.moment.unix_ms().saturating_sub(it.0.request.made_ms));
         let [epoch, oldest_job] =
             [node.network().parameters().epoch_ms, ages.max().unwrap_or(0)].map(Duration::from_millis);
-        let behind = then.state.jobs().under_way().map(|(job, ..)| {
-            let run = Duration::from_millis(then.tip.moment.time_ms.saturating_sub(job.began_ms));
-            for_rounds(epoch, run, job.milestones)
-        });
-        let patience = behind.fold(for_jobs(epoch, self.since.elapsed(), oldest_job), Duration::max);
+        let behind = |wait: fn(Duration, Duration, u32) -> Duration| {
+            let run = |job: &Job| Duration::from_millis(then.tip.moment.time_ms.saturating_sub(job.began_ms));
+            then.state
+                .jobs()
+                .under_way()
+                .map(|(job, ..)| wait(epoch, run(job), job.milestones))
+                .max()
+                .unwrap_or_default()
+        };
+        let has_retired = custody_of(&self.seat, &then).is_some_and(|(it, _)| it.boundary().batches() > 0);
+        let restoring = if has_retired { behind(for_restoring) } else { Duration::ZERO };
+        let patience = behind(for_rounds).max(for_jobs(epoch, self.since.elapsed(), oldest_job)).max(restoring);
         drop(then);
         let are_over = |current: &Arc<Snapshot>| {
             let (partition, _) = custody_of(&self.seat, current)?;
-            (!is_routine(partition, current) || current.state.jobs().under_way().all(|it| !jobs.contains(&it.0.id)))
-                .then_some(())
+            let can_wait =
+                is_routine(partition, current) || (!restoring.is_zero() && mends_nothing(partition, current));
+            (!can_wait || current.state.jobs().under_way().all(|it| !jobs.contains(&it.0.id))).then_some(())
         };
         _ = timeout(patience, node.replica().until(are_over)).await;
         let is_short = |current: &Arc<Snapshot>| {
@@ -336,6 +361,13 @@ mod tests {
         };
         assert_eq!([0, 40, 100, 9000].map(|oldest_job| wait([8, 10, oldest_job])), [10, 20, 50, 60]);
         assert_eq!([wait([80, 60, 9000]), wait([8000, 60, 9000])], [10, 60]);
+    }
+
+    #[test]
+    fn a_job_that_restores_rows_gets_tenures_of_up_to_ten_minutes_and_puts_off_no_longer_epoch() {
+        let wait = |epoch, run| for_restoring(Duration::from_secs(epoch), Duration::from_secs(run), 0).as_secs();
+        assert_eq!([10, 130, 9000].map(|run| wait(60, run)), [0, 540, 540]);
+        assert_eq!(wait(600, 9000), 0);
     }
 
     #[test]

@@ -26,6 +26,7 @@ impl Scenario {
     }
 
     /// The median driver is asked as retired drivers come back, withdraw and send again, amid faults, handoffs and perhaps a split.
+    /// Without that, every fragment is destroyed in the end, and it must still be answered.
     pub(super) fn history(liar: Option<Kind>, seats: usize, seed: u64, dice: &mut Dice) -> Self {
         let (founding_nodes, splits) = (if liar.is_some() { seats } else { seats + 1 }, seed % 3 == 2);
         let nodes = if splits { 2 * seats + 2 } else { founding_nodes };
@@ -56,7 +57,22 @@ impl Scenario {
                 (founding_nodes..nodes).map(Step::Start).chain([Step::AwaitSplit(2), ASK, Step::Settle]),
             );
             scenario.at(6 * later, [Step::Withdraw(1), Step::Settle].into_iter().chain(send(2, 3)).chain([ASK]));
+        } else {
+            let [check, lose, give_up] =
+                [RetiringStep::Check, RetiringStep::LoseFragments, RetiringStep::GiveUpObjects].map(Step::Retiring);
+            scenario.at(2 * later, [Step::Settle, check].into_iter().chain(send(7, 2)).chain([lose]));
+            scenario.at(3 * later, [ASK, Step::Ask(Query::Medians), Step::Settle, give_up]);
         }
+        scenario
+    }
+
+    /// The groups turn the archive on over more trips than can be encrypted in an epoch or two. It ends with the first retirement.
+    pub(super) fn backlog(trips: usize, kbit: u64) -> Self {
+        let mut scenario = Self { partition_rows: 8 * trips as u64, ..Self::calm(4, vec![WIDE_LINE; 4], SECOND * 60) };
+        scenario.at(Duration::ZERO, (0..trips / 64).flat_map(|upload| send(upload % DRIVERS, 64)));
+        let retired = Step::Retiring(RetiringStep::Await(Retired::Logged));
+        let steps = [Step::NarrowNodes(kbit), Step::Keys(KeyStep::Archive(48, SECOND)), retired];
+        scenario.at(Duration::ZERO, steps.into_iter().chain([Step::NarrowNodes(1_000_000)]));
         scenario
     }
 
