@@ -69,7 +69,7 @@ mod tests {
     async fn slow_reads_overlap_and_one_that_fails_costs_nothing() {
         let (allowance, began) = (Allowance::default(), Instant::now());
         allowance.earn(1000, 1000);
-        let read = || allowance.spend(300, sleep(Duration::from_secs(18)).map(Err::<(), _>));
+        let read = || allowance.spend(300, async { sleep(Duration::from_secs(18)).map(Err::<(), _>).await });
         let made = join_all((0..2 * READS_AT_ONCE).map(|_| read())).await.into_iter().flatten().count();
         assert_eq!((made, began.elapsed().as_secs()), (2 * READS_AT_ONCE, 36));
     }
