@@ -62,7 +62,10 @@ impl Deriver {
         let (replica, mut failed) = (self.seat.node.replica(), Ranges::default());
         loop {
             let due = replica.until(|current| self.next_due(current, &failed)).await;
-            let is_overtaken = |current: &Arc<Snapshot>| self.next_due(current, &failed).as_ref() != Some(&due);
+            let is_overtaken = |current: &Arc<Snapshot>| match self.next_due(current, &failed) {
+                Some(next) => next != due,
+                None => !self.may_finish(current, &due),
+            };
             let has_failed = tokio::select! {
                 biased;
                 () = replica.until(|current| is_overtaken(current).then_some(())) => false,
@@ -78,6 +81,10 @@ impl Deriver {
                 self.shared.clear().await;
             }
         }
+    }
+
+    fn may_finish(&self, current: &Snapshot, due: &Due) -> bool {
+        custody_of(&self.seat, current).is_some_and(|(it, own)| current.state.may_finish(it, own.tenure, due.batch()))
     }
 
     /// A key table, since it takes long and an interruption would lose its parts, and a pack for one. Or else a page of the summary, which takes a tenth of
