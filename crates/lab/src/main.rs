@@ -131,7 +131,7 @@ fn run(command: Command) -> anyhow::Result<()> {
             ledgerline_node::share_one_heap();
             ledgerline_cli::log_to_stderr()?;
             let folder = ledgerline_node::Folder::new(folder);
-            match Holding::of(&folder) {
+            match Holding::of(&folder).filter(|_| !Orders::are_left_in(&folder)) {
                 Some(tap) => block_on(async { match ledgerline_node::run_tapped(folder, Arc::new(tap)).await? {} })?,
                 None => block_on(Orders::obey(folder))?,
             }

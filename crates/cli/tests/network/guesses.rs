@@ -36,7 +36,10 @@ fn a_median_takes_one_round_while_it_stays_near_the_last_and_is_found_when_it_ha
     let network = Cooperative::up(&format!("{sizes} --cities {}", cities.path().display()));
     load(&network, "lima", 1000..5801);
     load(&network, "oslo", 2000..2013);
-    eventually("there is a summary", || network.status()["partitions"][0]["summarised"] != 0);
+    eventually("a summary is made, though jobs never pause", || {
+        network.run(&["query", "SELECT count(*) FROM trips", "--timeout", "180s"]).ok();
+        network.status()["partitions"][0]["summarised"] != 0
+    });
     let explained = || network.run(&["query", SQL, "--explain"]).ok().pop().unwrap()["stock"]["masks"].take();
     let unguessed = explained();
     assert_eq!(ask(&network), (json!([["lima", 3400], ["oslo", 2006]]), true));

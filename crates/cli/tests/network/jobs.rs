@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use ledgerline_client::Client;
 use ledgerline_ledger::{Job, Snapshot, Stage};
@@ -244,13 +245,14 @@ fn a_restarted_member_sums_again_what_too_few_others_are_left_to_hand_it() {
 
 #[test]
 fn totals_go_up_a_tree_of_nine_partitions_though_a_member_of_each_falls_silent() {
-    let ((network, rows), question) = (loaded("--nodes 40 --council 4 --grace 10m", 3_000), Quantiles(1));
+    let ((network, rows, hold), question) = (held(0, "--nodes 40 --council 4 --grace 10m", 3_000), Quantiles(1));
     await_full_strength(&network);
     assert_eq!(network.status()["partitions"].as_array().unwrap().len(), 9);
     let outside_the_council = |partition| network.members(partition).into_iter().max().filter(|&index| index >= 4);
     let silent = Vec::from_iter(BTreeSet::from_iter((0..9).filter_map(outside_the_council)));
     let job = question.begin(&network);
     network.signal(Signal::STOP, &silent);
+    hold.release();
     question.check(&network, &job, &rows);
 }
 
@@ -326,6 +328,13 @@ fn silent_holders_are_not_waited_for_beyond_the_timeout() {
     assert!(asked.code == Some(4) && !asked.stderr.contains("are left"), "{asked:#?}");
 }
 
+/// The processor's time that the commands which have ended took. A busy machine adds nothing to it.
+fn time_of_commands() -> Duration {
+    let stat = fs::read_to_string("/proc/self/stat").unwrap();
+    let ticks = stat.rsplit_once(") ").unwrap().1.split(' ').skip(13).take(2).map(|it| it.parse::<u64>().unwrap());
+    Duration::from_millis(10 * ticks.sum::<u64>())
+}
+
 /// A list spends two seconds on all fits together, so it takes more of them the quicker they are solved.
 #[test]
 fn wide_fits_do_not_hold_up_the_list_of_jobs() {
@@ -339,7 +348,10 @@ fn wide_fits_do_not_hold_up_the_list_of_jobs() {
             network.run(&["regress", &formula, "--detach", "--timeout", "180s"]).ok();
         }
         eventually("they are answered", || network.status()["open_jobs"] == 0);
-        network.run(&["jobs", "--limit", "100"]).ok()
+        let (before, listed) = (time_of_commands(), network.run(&["jobs", "--limit", "100"]).ok());
+        let spent = time_of_commands() - before;
+        assert!(spent < Duration::from_secs(6), "a list of {} took {spent:?}", listed.len());
+        listed
     };
     let is_cut_short =
         |listed: &Vec<Value>| listed.iter().any(|job| job["reason"].to_string().contains("too long to work out"));

@@ -8,6 +8,7 @@ use ledgerline_ledger::{Entry, Event, Hindrance, Inability, PartitionId, Signed,
 use ledgerline_node::{Config, Limits};
 
 use crate::harness::{Cooperative, eventually, in_time};
+use crate::holding::held;
 use crate::jobs::{Quantiles, loaded, logged};
 use crate::log::connect;
 use crate::trips::totals;
@@ -49,7 +50,7 @@ fn a_job_that_too_many_members_lack_the_memory_for_is_refused_with_the_reason_an
 
 #[test]
 fn sums_that_are_all_on_disk_give_the_same_answer_though_a_member_must_have_them_again() {
-    let ((network, rows), question) = (loaded("--nodes 7 --council 7 --grace 10m", 2_000), Quantiles(4));
+    let ((network, rows, hold), question) = (held(1, "--nodes 7 --council 7 --grace 10m", 2_000), Quantiles(4));
     let members = network.members(0);
     let start = |index| network.corrupt(index, &format!("{HONEST} --room 0"));
     members.iter().copied().for_each(start);
@@ -57,6 +58,8 @@ fn sums_that_are_all_on_disk_give_the_same_answer_though_a_member_must_have_them
     eventually("a round is over", || !logged(&network, members.clone(), "a round is over").is_empty());
     start(members[0]);
     network.kill(&members[1..2]);
+    assert_eq!(network.status()["open_jobs"], 1);
+    hold.release();
     question.check(&network, &job, &rows);
     assert!(members[2..].iter().all(|&index| !logged(&network, [index], "sums go to disk").is_empty()));
     assert!(network.run(&["verdicts"]).ok().is_empty());

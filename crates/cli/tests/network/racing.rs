@@ -31,18 +31,32 @@ async fn with_20_saved() -> (Cooperative, Seed, Vec<Trip>) {
     (network, secret, trips)
 }
 
-/// Runs some work until its own client sees a state. If that comes amid a poll, the work may run on to its end.
-async fn until(client: &Client, work: Pin<&mut MaybeDone<impl Future>>, has_come: impl Fn(&State) -> bool) {
-    tokio::select! {
+/// Runs some work until its own client sees a state, and says whether it is held there. If the state comes amid a poll, the work may
+/// run on to its end.
+async fn until(client: &Client, work: Pin<&mut MaybeDone<impl Future>>, has_come: impl Fn(&State) -> bool) -> bool {
+    let is_held = tokio::select! {
         biased;
-        () = in_time("the log has its step", client.replica().until(|now| has_come(&now.state).then_some(()))) => {}
-        () = work => assert!(has_come(&client.replica().current().state), "it has ended without that step"),
-    }
+        () = in_time("the log has its step", client.replica().until(|now| has_come(&now.state).then_some(()))) => true,
+        () = work => false,
+    };
+    assert!(has_come(&client.replica().current().state), "it has ended without that step");
+    is_held
 }
 
-async fn until_its_upload(client: &Client, work: Pin<&mut MaybeDone<impl Future>>) {
+async fn until_its_upload(client: &Client, work: Pin<&mut MaybeDone<impl Future>>) -> bool {
     let before = in_time("it catches up", client.catch_up()).await.state.extent().batches;
-    until(client, work, |state| state.extent().batches > before).await;
+    until(client, work, |state| state.extent().batches > before).await
+}
+
+/// Plays a race until its first device has been held. What it asserts must be true of every try.
+async fn staged(race: impl AsyncFn() -> bool) {
+    for _ in 0..6 {
+        if race().await {
+            return;
+        }
+        eprintln!("the first device ran on to its end");
+    }
+    panic!("the race was never staged");
 }
 
 async fn go_on<F: Future>(mut work: Pin<&mut MaybeDone<F>>) -> F::Output {
@@ -73,56 +87,69 @@ async fn uploads(client: &Client) -> u64 {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_file_that_is_sent_amid_a_withdrawal_is_saved_whole_after_it() {
-    let (network, secret, trips) = with_20_saved().await;
-    let (client, courier, mut driver) = device(&network, &secret).await;
-    let mut withdrawal = pin!(maybe_done(courier.withdraw(&mut driver)));
-    until_its_upload(&client, withdrawal.as_mut()).await;
+    staged(async || {
+        let (network, secret, trips) = with_20_saved().await;
+        let (client, courier, mut driver) = device(&network, &secret).await;
+        let mut withdrawal = pin!(maybe_done(courier.withdraw(&mut driver)));
+        let is_held = until_its_upload(&client, withdrawal.as_mut()).await;
 
-    assert_eq!(send(&network, &secret, &trips).await, 25, "it has left out trips that are being withdrawn");
-    let withdrawn = go_on(withdrawal.as_mut()).await.unwrap();
-    assert_eq!((withdrawn.had_any, uploads(&client).await), (true, 2));
-    assert_eq!(network.totals()[0][0], 25);
+        assert_eq!(send(&network, &secret, &trips).await, 25, "it has left out trips that are being withdrawn");
+        let withdrawn = go_on(withdrawal.as_mut()).await.unwrap();
+        assert_eq!((withdrawn.had_any, uploads(&client).await), (true, 2));
+        assert_eq!(network.totals()[0][0], 25);
+        is_held
+    })
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn so_is_one_that_follows_a_file_of_only_new_trips() {
-    let (network, secret, trips) = with_20_saved().await;
-    let (client, courier, mut driver) = device(&network, &secret).await;
-    let mut withdrawal = pin!(maybe_done(courier.withdraw(&mut driver)));
-    until_its_upload(&client, withdrawal.as_mut()).await;
+    staged(async || {
+        let (network, secret, trips) = with_20_saved().await;
+        let (client, courier, mut driver) = device(&network, &secret).await;
+        let mut withdrawal = pin!(maybe_done(courier.withdraw(&mut driver)));
+        let is_held = until_its_upload(&client, withdrawal.as_mut()).await;
 
-    assert_eq!((send(&network, &secret, &trips[23..]).await, send(&network, &secret, &trips).await), (2, 23));
-    assert!(go_on(withdrawal.as_mut()).await.unwrap().had_any);
-    assert_eq!(network.totals()[0][0], 25);
+        assert_eq!((send(&network, &secret, &trips[23..]).await, send(&network, &secret, &trips).await), (2, 23));
+        assert!(go_on(withdrawal.as_mut()).await.unwrap().had_any);
+        assert_eq!(network.totals()[0][0], 25);
+        is_held
+    })
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn so_is_one_that_comes_once_the_withdrawals_notice_has_been_retired() {
-    let (network, secret) = (crate::bereft::network(), Seed::fresh());
-    let trips = Vec::from_iter(network.synthesize(25, 9).into_iter().map(|row| row.1));
-    send(&network, &secret, &trips[..20]).await;
-    let (client, courier, mut driver) = device(&network, &secret).await;
-    let mut withdrawal = pin!(maybe_done(courier.withdraw(&mut driver)));
-    until_its_upload(&client, withdrawal.as_mut()).await;
-    tokio::task::block_in_place(|| crate::bereft::retire_two(&network));
-    let others = network.totals()[0][0].as_u64().unwrap() - 20;
+    staged(async || {
+        let (network, secret) = (crate::bereft::network(), Seed::fresh());
+        let trips = Vec::from_iter(network.synthesize(25, 9).into_iter().map(|row| row.1));
+        send(&network, &secret, &trips[..20]).await;
+        let (client, courier, mut driver) = device(&network, &secret).await;
+        let mut withdrawal = pin!(maybe_done(courier.withdraw(&mut driver)));
+        let is_held = until_its_upload(&client, withdrawal.as_mut()).await;
+        tokio::task::block_in_place(|| crate::bereft::retire_two(&network));
+        let others = network.totals()[0][0].as_u64().unwrap() - 20;
 
-    assert_eq!(send(&network, &secret, &trips).await, 25, "it has left out trips that are being withdrawn");
-    assert!(go_on(withdrawal.as_mut()).await.unwrap().had_any);
-    assert_eq!(network.totals()[0][0], others + 25);
+        assert_eq!(send(&network, &secret, &trips).await, 25, "it has left out trips that are being withdrawn");
+        assert!(go_on(withdrawal.as_mut()).await.unwrap().had_any);
+        assert_eq!(network.totals()[0][0], others + 25);
+        is_held
+    })
+    .await;
 }
 
 /// Drivers' withdrawals are held once the log has them. Each sends a corrected file, and then comes an upheaval.
-async fn corrected_files_outlast(network: Cooperative, drivers: u64, upheaval: fn(&Cooperative)) {
+async fn corrected_files_outlast(network: Cooperative, drivers: u64, upheaval: fn(&Cooperative)) -> bool {
     let trips = Vec::from_iter(network.synthesize(8, 1).into_iter().map(|row| row.1));
-    let mut held = Vec::new();
+    let (mut held, mut is_any_held) = (Vec::new(), false);
     for _ in 0..drivers {
         let secret = Seed::fresh();
         send(&network, &secret, &trips[..5]).await;
         let (client, courier, mut driver) = device(&network, &secret).await;
         let pseudonym = driver.pseudonym();
         let mut withdrawal = Box::pin(maybe_done(async move { courier.withdraw(&mut driver).await }));
-        until(&client, withdrawal.as_mut(), |state| state.exclusions().withdrawn_by(&pseudonym).count() > 0).await;
+        is_any_held |=
+            until(&client, withdrawal.as_mut(), |state| state.exclusions().withdrawn_by(&pseudonym).count() > 0).await;
         assert_eq!(send(&network, &secret, &trips).await, 8);
         held.push((client, withdrawal));
     }
@@ -132,45 +159,54 @@ async fn corrected_files_outlast(network: Cooperative, drivers: u64, upheaval: f
         assert!(go_on(withdrawal.as_mut()).await.unwrap().had_any);
     }
     assert_eq!(network.totals()[0][0], 8 * drivers);
+    is_any_held
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_withdrawal_that_goes_on_after_a_handoff_spares_the_corrected_file() {
-    let network = Cooperative::up(&format!("--nodes 4 --committee 4 --grace 5s {UNGUARDED}"));
-    corrected_files_outlast(network, 6, hand_over).await;
+    let network = || Cooperative::up(&format!("--nodes 4 --committee 4 --grace 5s {UNGUARDED}"));
+    staged(async || corrected_files_outlast(network(), 6, hand_over).await).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_withdrawal_that_goes_on_after_a_decree_spares_the_corrected_file() {
-    corrected_files_outlast(apart(), 1, decree).await;
+    staged(async || corrected_files_outlast(apart(), 1, decree).await).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_sender_that_begins_again_after_a_decree_does_not_send_a_withdrawn_file() {
-    let (network, secret) = (apart(), Seed::fresh());
-    let trips = Vec::from_iter(network.synthesize(5, 1).into_iter().map(|row| row.1));
-    let (client, courier, mut driver) = device(&network, &secret).await;
-    let mut sending = pin!(maybe_done(courier.contribute(&mut driver, trips)));
-    until_its_upload(&client, sending.as_mut()).await;
+    staged(async || {
+        let (network, secret) = (apart(), Seed::fresh());
+        let trips = Vec::from_iter(network.synthesize(5, 1).into_iter().map(|row| row.1));
+        let (client, courier, mut driver) = device(&network, &secret).await;
+        let mut sending = pin!(maybe_done(courier.contribute(&mut driver, trips)));
+        let is_held = until_its_upload(&client, sending.as_mut()).await;
 
-    let (_, courier, mut driver) = device(&network, &secret).await;
-    assert!(in_time("it has withdrawn", courier.withdraw(&mut driver)).await.unwrap().had_any);
-    decree(&network);
-    in_time("it hears of that", client.catch_up()).await;
-    assert_eq!((go_on(sending.as_mut()).await.unwrap().new_trips, uploads(&client).await), (5, 1));
-    assert_eq!(network.totals(), serde_json::json!([]));
+        let (_, courier, mut driver) = device(&network, &secret).await;
+        assert!(in_time("it has withdrawn", courier.withdraw(&mut driver)).await.unwrap().had_any);
+        decree(&network);
+        in_time("it hears of that", client.catch_up()).await;
+        assert_eq!((go_on(sending.as_mut()).await.unwrap().new_trips, uploads(&client).await), (5, 1));
+        assert_eq!(network.totals(), serde_json::json!([]));
+        is_held
+    })
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_file_that_is_withdrawn_before_its_receipt_is_not_sent_again() {
-    let (network, secret, trips) = with_20_saved().await;
-    let (client, courier, mut driver) = device(&network, &secret).await;
-    let mut sending = pin!(maybe_done(courier.contribute(&mut driver, trips)));
-    until_its_upload(&client, sending.as_mut()).await;
+    staged(async || {
+        let (network, secret, trips) = with_20_saved().await;
+        let (client, courier, mut driver) = device(&network, &secret).await;
+        let mut sending = pin!(maybe_done(courier.contribute(&mut driver, trips)));
+        let is_held = until_its_upload(&client, sending.as_mut()).await;
 
-    let (_, courier, mut driver) = device(&network, &secret).await;
-    assert!(in_time("it has withdrawn", courier.withdraw(&mut driver)).await.unwrap().had_any);
-    assert_eq!(uploads(&client).await, 2);
-    assert_eq!((go_on(sending.as_mut()).await.unwrap().new_trips, uploads(&client).await), (5, 2));
-    assert_eq!(network.totals(), serde_json::json!([]));
+        let (_, courier, mut driver) = device(&network, &secret).await;
+        assert!(in_time("it has withdrawn", courier.withdraw(&mut driver)).await.unwrap().had_any);
+        assert_eq!(uploads(&client).await, 2);
+        assert_eq!((go_on(sending.as_mut()).await.unwrap().new_trips, uploads(&client).await), (5, 2));
+        assert_eq!(network.totals(), serde_json::json!([]));
+        is_held
+    })
+    .await;
 }

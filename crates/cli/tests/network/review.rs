@@ -106,8 +106,9 @@ fn a_question_that_is_not_standard_waits_for_two_groups_and_counts_what_came_mea
     }
     eventually("it is said to wait for both", || {
         let waited = network.run(&["result", &job, "--timeout", "1s"]);
-        waited.fails(4, "");
-        waited.stderr.contains("2 member groups")
+        let has_heard = !waited.stderr.contains("or none can be reached");
+        waited.fails(4, if has_heard { "2 member groups" } else { "" });
+        has_heard
     });
     network.load(&network.waited(40..50, 1, "uber")).ok();
     network.as_group(1, &["approve", &job]).ok();
