@@ -1,4 +1,4 @@
-# ST1, continued. What all the other drivers have alike
+# ST1, continued, and KD9. What all the other drivers have alike
 
 **Status:** two of three are fixed. [Counts of drivers](../figures-over-drivers.md#what-is-left) stay open.
 
@@ -11,6 +11,9 @@ Both have one cause. The audit takes an amount to differ from driver to driver. 
 **How it showed.** Twelve drivers had two trips and one had three. `sum(n * pay) - 2 * sum(pay)` was that driver's total. It needs no odd pool: `WHERE n IN (2, 150)` makes one, and the log shows who has uploaded much.
 
 **Fix.** A figure that mixes an amount with counts is cut by their remainders, by a prime above the table's degree in counts (`audit/totals/counts.rs`). Each remainder needs ten drivers. For a covariance that is odd and even.
+
+**A wrong guess (KD9).** The first form took a total for a count only if it read no amount. A test of the fix wrote `sum(base_pay_cents + 1)`, and read the same driver's total from a covariance less a variance.
+Now only a weighted sum of amounts that can be zero is taken to hold no count. Any other total is cut by the count of its trips, arm by arm of a `CASE`. `nor_does_a_count_that_is_hidden_in_a_total` tests that.
 
 | Option | Verdict |
 | --- | --- |

@@ -122,6 +122,19 @@ fn no_product_with_a_count_gives_the_total_of_the_one_driver_whose_count_is_not_
     }
 }
 
+#[test]
+fn nor_does_a_count_that_is_hidden_in_a_total() {
+    let most = [AS_USUAL, AS_USUAL, AS_USUAL, AS_USUAL, ON_LYFT, ON_LYFT, ON_LYFT, ON_LYFT];
+    let all_but_one_alike = careers(&[(9, &most[2..6]), (1, &most[2..7])]);
+    let varied = careers(&[(3, &most[2..6]), (3, &most[2..7]), (3, &most[2..])]);
+    for total in ["tip_cents + 1", "2 * (tip_cents - 50)", "if(platform = 'lyft', 2, tip_cents)"] {
+        let drivers = format!("(SELECT sum({total}) AS own, sum(tip_cents) AS tips FROM trips GROUP BY driver_id)");
+        let figures = "sum(tips), var_pop(tips), covar_pop(own, tips)";
+        assert!(is_withheld(&all_but_one_alike, figures, &drivers), "{total}");
+        assert!(!is_withheld(&varied, figures, &drivers), "{total}");
+    }
+}
+
 mod open_bugs {
     use super::*;
 

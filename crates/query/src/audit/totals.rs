@@ -47,7 +47,7 @@ pub(super) fn mark(
     let counts = Counts::of(summed.totals, bent.iter().map(|(factors, _)| *factors).filter(|_| !is_a_lone_rate));
     for (factors, figures) in bent {
         kinds.mark(subquery, figures, !is_a_lone_rate);
-        figures[0].cuts.extend(counts.iter().flat_map(|counts| counts.cuts(factors)));
+        figures[0].cuts.extend(counts.iter().flat_map(|counts| counts.cuts(subquery, factors)));
     }
     Ok(())
 }

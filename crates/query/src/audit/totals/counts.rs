@@ -2,9 +2,15 @@
 //!
 //! A polynomial that is zero on some counts is zero on their remainders by a prime, and if the prime is above its degree it is not zero
 //! on all of those. So a figure that multiplies an amount by counts is cut by their remainders, and needs enough drivers with each.
+//!
+//! A total may hold a count, as `sum(pay + 1)` does. Only a weighted sum of amounts whose least is zero is known to hold none.
 
-use super::operands;
-use crate::{Attribute, Expr, Filter, Op, Ranges};
+use std::slice::from_ref;
+
+use super::{count, operands};
+use crate::audit::figure::spelt_out;
+use crate::linear::Linear;
+use crate::{Attribute, Expr, Filter, Op, Ranges, Subquery};
 
 /// What a table's figures do with counts.
 pub(super) struct Counts<'a> {
@@ -24,51 +30,60 @@ impl<'a> Counts<'a> {
         // Clearing a divisor, or a logarithm, raises the degree of all the others.
         let mut curves = Vec::new();
         for inner in figures.iter().flat_map(|factors| parts(factors)).filter_map(curved) {
-            let reads_a_count = parts(std::slice::from_ref(inner)).into_iter().any(|it| counts.is_a_count(it));
+            let reads_a_count = parts(from_ref(inner)).into_iter().any(|it| counts.has_a_count(it));
             curves.extend((reads_a_count && !curves.contains(&inner)).then_some(inner));
         }
         let of_curves = curves.iter().filter_map(|&inner| highest(&|it| curved(it) == Some(inner))).sum::<i128>();
-        let degree = highest(&|it| counts.is_a_count(it))? + of_curves;
-        // A total of surges is a hundred times the count, where there were none.
-        let has_surges =
-            figures.iter().flat_map(|it| counts.beside_amounts(it)).any(|it| !counts.columns(it).is_empty());
-        let suits = |&it: &i128| (2..it).all(|factor| it % factor != 0) && !(has_surges && 100 % it == 0);
-        Some(Self { prime: (degree.max(1) + 1..).find(suits)?, ..counts })
+        let degree = highest(&|it| counts.has_a_count(it))? + of_curves;
+        let is_prime = |&it: &i128| (2..it).all(|factor| it % factor != 0);
+        Some(Self { prime: (degree.max(1) + 1..).find(is_prime)?, ..counts })
     }
 
-    /// Those that a figure needs.
-    pub fn cuts(&self, factors: &[Expr]) -> impl Iterator<Item = Vec<Filter>> {
-        self.beside_amounts(factors).into_iter().map(|count| {
-            let remainder = count.clone().with(Op::Remainder, Expr::integer(self.prime));
-            let only = |value| Ranges::integers(value, value);
-            (0..self.prime).map(|it| remainder.among(only(it).combine(&only(it - self.prime), |a, b| a || b))).collect()
-        })
+    /// Those that a figure needs. Its subquery is given any count that it lacks.
+    pub fn cuts(&self, subquery: &mut Subquery, factors: &[Expr]) -> Vec<Vec<Filter>> {
+        let cut = |trips: Filter| {
+            let remainder = count(subquery, &trips).with(Op::Remainder, Expr::integer(self.prime));
+            (0..self.prime).map(|it| remainder.among(Ranges::integers(it, it))).collect()
+        };
+        self.beside_amounts(factors).into_iter().map(cut).collect()
     }
 
-    /// The counts in some values, if those have an amount too.
-    fn beside_amounts<'b>(&self, factors: &'b [Expr]) -> Vec<&'b Expr> {
-        let (mut counts, mut has_an_amount) = (Vec::new(), false);
-        for total in parts(factors).into_iter().filter(|it| matches!(it, Expr::Total(..))) {
-            has_an_amount |= !self.is_a_count(total);
-            counts.extend((self.is_a_count(total) && !counts.contains(&total)).then_some(total));
+    /// The trips of each count in some values, if those have an amount too.
+    fn beside_amounts(&self, factors: &[Expr]) -> Vec<Filter> {
+        let summed = Vec::from_iter(parts(factors).into_iter().filter_map(|it| self.summed(it)));
+        let is_an_amount = |part: &Expr| matches!(part, Expr::Column(own, _) if Attribute::NUMBERS.contains(own));
+        let has_an_amount = summed.iter().any(|of| parts(from_ref(*of)).into_iter().any(is_an_amount));
+        let mut counts = Vec::new();
+        for trips in summed.into_iter().filter(|_| has_an_amount).flat_map(counted) {
+            counts.extend((!counts.contains(&trips)).then_some(trips));
         }
-        counts.retain(|_| has_an_amount);
         counts
     }
 
-    fn is_a_count(&self, of: &Expr) -> bool {
-        matches!(of, Expr::Total(..)) && self.columns(of).iter().all(|&it| it == Attribute::Surge)
+    fn has_a_count(&self, of: &Expr) -> bool {
+        self.summed(of).is_some_and(|of| !counted(of).is_empty())
     }
 
-    /// The amounts that a total adds up.
-    fn columns(&self, total: &Expr) -> Vec<Attribute> {
-        let Expr::Total(sum, _) = total else { return Vec::new() };
-        let column = |part: &Expr| if let Expr::Column(own, _) = part { Some(*own) } else { None };
-        parts(&self.totals[*sum..=*sum])
-            .into_iter()
-            .filter_map(column)
-            .filter(|it| Attribute::NUMBERS.contains(it))
-            .collect()
+    /// What a value adds up, if it is a total.
+    fn summed(&self, of: &Expr) -> Option<&'a Expr> {
+        if let Expr::Total(sum, _) = of { Some(&self.totals[*sum]) } else { None }
+    }
+}
+
+/// The sets of trips whose count may be a term of a value's total.
+fn counted(of: &Expr) -> Vec<Filter> {
+    let is_plain = |column: &Attribute| Attribute::NUMBERS.contains(column) && *column != Attribute::Surge;
+    match of {
+        Expr::Case(arms) => {
+            let within = |(rows, arm): &(Filter, Expr)| {
+                Vec::from_iter(counted(arm).into_iter().map(|own| Filter::all([spelt_out(rows), own])))
+            };
+            arms.iter().flat_map(within).collect()
+        }
+        Expr::Bounded(inner, _) => counted(inner),
+        _ if *of == Expr::NULL => Vec::new(),
+        _ if Linear::of(of).is_some_and(|sum| sum.constant == 0 && sum.weights.keys().all(is_plain)) => Vec::new(),
+        _ => vec![Filter::EVERYTHING],
     }
 }
 
