@@ -129,10 +129,11 @@ impl<O: Send> Attempt<O> {
             _ if self.is_idle() => return self.follow(from, step, word),
             _ if self.follower.is_some() => return,
             Word::Note { note, parcel } => {
-                if parcel.is_none() && note.header().speaker == from {
+                let is_bare = parcel.is_none() && note.header().speaker == from;
+                self.take_note(step, note, parcel);
+                if is_bare && self.steps[step].notes.contains_key(&from) {
                     self.steps[step].witnessed.bare.insert(from);
                 }
-                self.take_note(step, note, parcel);
             }
             Word::Missing(speakers, mailboxes) => self.hear_complaint(step, from, &speakers, &mailboxes),
             Word::Demand(member, mailbox) => self.hand_over(step, from, member, mailbox),
