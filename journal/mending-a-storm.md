@@ -45,7 +45,7 @@ That is 1.7 times the limit for a rescue, and 1.7 to 1.8 times for a handoff and
 
 ## What was chosen
 
-1. **The window is as wide as memory allows:** 24 whole parts, or 7 that are dealt. It narrows only as the links' lag passes 6 s, and a pause makes no lag. A leader has nine lanes for it, where it had six.
+1. **The window is as wide as memory allows:** 24 whole parts, or 7 that are dealt. It narrows as the links' lag passes 6 s, and [with the lines' rate](bugs/K82-repairs-slow-jobs.md#on-narrow-lines). A pause changes neither. A leader has nine lanes for it, where it had six.
 2. **A receiver's pause is waited out,** for up to 16 s, or 8 in a rescue, and less for a small load. To go on without it costs all that is under way and all that comes meanwhile. To wait costs only what the other parts cannot fill.
    This replaced the wait for dropouts, and the rule that ended a pipeline when one load in eight missed a member.
 3. **Small repairs have a track of their own,** with three lanes and a floor. A member that lacks the bulk still leads for what it has just missed, and those with different batches do not wait for each other.

@@ -13,7 +13,7 @@
 | Scans that waited for the rescue held every place of their lane | they are deferred, and wait in the queue |
 | After three minutes a job scanned in every other partition | not while some partition is rescued |
 | Batches with fewest holders went first. If an earlier handoff had moved the newest, those came last | what standard questions read goes first |
-| So did an old batch with a withdrawn upload, which a job must subtract | the same |
+| So did an old batch with a withdrawn upload, which a job must subtract | the same, and without the rest of its load. With that, a question took 258 s of a rescue's 491 |
 | A member that missed a new batch was not topped up until the rescue had ended | such top-ups go beside it |
 
 **Tests.** `standard_questions_are_answered_during_a_rescue` in `lab/tests/world.rs`, and `ledger/tests/rules/deferring.rs`.

@@ -75,6 +75,11 @@ impl Flight {
         self.windows.each_ref().map(|window| window.as_ref().map_or(room, |window| room.min(window.room())))
     }
 
+    /// On a narrow line, what repairs are assured of on a usual one would leave jobs nothing.
+    pub fn fit(&mut self, line: f64) {
+        self.windows[Class::Repair as usize..].iter_mut().flatten().for_each(|window| window.fit(line));
+    }
+
     fn credit_at(&self, now: Duration) -> usize {
         let age = now.saturating_sub(self.acknowledged).div_duration_f64(QUEUE + self.round_trip);
         (self.credit as f64 * (-age).exp()) as usize

@@ -36,6 +36,8 @@ pub(crate) struct Window {
     step: f64,
     /// The bytes a second that it sends whatever the delay. That may be of Wi-Fi, a busy receiver or a household's downloads.
     assured: f64,
+    /// The part of that which this end's line can stand.
+    narrowness: f64,
     size: f64,
     /// The bytes of the latest chunks, and the seconds that each was queued for.
     latest: VecDeque<(usize, f64)>,
@@ -58,7 +60,12 @@ impl Window {
         // A job's step has its bulk on two links in three at most, and may be over before a window could grow.
         let at_first = if class == Class::Job { 1.5 * USUAL_RATE as f64 / fellows.max(1) as f64 } else { assured };
         let (size, target) = (LEAST.max(at_first * USUAL_ROUND_TRIP.as_secs_f64()), Duration::from_millis(target_ms));
-        Some(Self { target, step, assured, size, latest: VecDeque::new(), on_its_way: 0 })
+        Some(Self { target, step, assured, narrowness: 1.0, size, latest: VecDeque::new(), on_its_way: 0 })
+    }
+
+    /// Learns the bytes a second of this end's line.
+    pub fn fit(&mut self, line: f64) {
+        self.narrowness = (line / USUAL_RATE as f64).min(1.0);
     }
 
     /// The longest chunk that may leave.
@@ -87,7 +94,7 @@ impl Window {
         } else if was_full {
             change += (-excess).min(1.0);
         }
-        let least = LEAST.max(self.assured * round_trip.min(LONGEST_ROUND_TRIP).as_secs_f64());
+        let least = LEAST.max(self.assured * self.narrowness * round_trip.min(LONGEST_ROUND_TRIP).as_secs_f64());
         self.size = least.max(self.size + change * bytes as f64);
     }
 

@@ -31,6 +31,7 @@ impl Writer {
     /// Takes the peer's word that bytes have arrived, unless they were never written.
     pub fn acknowledge(&self, body: Result<Body, Shed>, shared: &Shared) -> io::Result<()> {
         let Some(ack) = body.ok().and_then(|body| Ack::decode(body.as_ref())) else { return Ok(()) };
+        shared.sender.capacity().into_iter().for_each(|line| lock(&self.flight).fit(line));
         lock(&self.flight).acknowledge(shared.stamps.now(), ack).ok_or(io::ErrorKind::InvalidData)?;
         if self.outlet.is_full() {
             self.outlet.outbox.wake();

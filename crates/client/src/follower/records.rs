@@ -10,7 +10,7 @@ use ledgerline_ledger::{Accumulator, History, Partition, Proved, Record, Snapsho
 use ledgerline_messages::wire;
 use ledgerline_messages::wire::Records;
 use ledgerline_net::Peer;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::{Follower, PATIENCE, PAUSE, shuffled};
 
@@ -43,11 +43,10 @@ impl Follower {
         loop {
             let accumulator = against().await;
             let request = Records { history, from, limit, of: accumulator.count() };
-            for peer in self.keepers(history, from) {
-                let proofs = self.proofs_from(peer, request, &accumulator, PATIENCE.after(failures + 1)).await;
-                if !proofs.is_empty() {
-                    return proofs;
-                }
+            let ask = |peer, patience| self.proofs_from(peer, request, &accumulator, patience);
+            let proofs = ask_in_turn(self.keepers(history, from), failures + 1, ask).await;
+            if !proofs.is_empty() {
+                return proofs;
             }
             sleep(PAUSE.after(failures)).await;
             failures += 1;
@@ -123,5 +122,40 @@ impl Follower {
         let (upstreams, mut others) = (*self.upstreams.borrow(), Vec::from_iter(ranks.into_iter().flat_map(shuffled)));
         others.sort_by_key(|peer| state.roster().is_absent(&peer.key));
         upstreams.into_iter().flatten().chain(others).collect()
+    }
+}
+
+/// Asks one node after another until one hands something over. A reply that has been given up on keeps coming, so each that is
+/// late doubles the patience, or they would fill the line for good.
+async fn ask_in_turn<P, T, F>(peers: Vec<P>, mut doublings: u32, ask: impl Fn(P, Duration) -> F) -> Vec<T>
+where
+    F: Future<Output = Vec<T>>,
+{
+    for peer in peers {
+        let (asked, patience) = (Instant::now(), PATIENCE.after(doublings));
+        let found = ask(peer, patience).await;
+        if !found.is_empty() {
+            return found;
+        }
+        doublings += u32::from(asked.elapsed() >= patience);
+    }
+    Vec::new()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// FS17. The first hundred have nothing, and a reply from any other takes 7 s.
+    #[tokio::test(start_paused = true)]
+    async fn on_a_crowded_line_few_replies_are_given_up_on() {
+        let ask = async |peer: u32, patience| {
+            let reply = async {
+                sleep(Duration::from_secs(if peer < 100 { 0 } else { 7 })).await;
+                Vec::from_iter((peer >= 100).then_some(peer))
+            };
+            tokio::time::timeout(patience, reply).await.unwrap_or_default()
+        };
+        assert_eq!(ask_in_turn((0..850).collect(), 1, ask).await, [102]);
     }
 }

@@ -97,7 +97,7 @@ impl<'a> RepairPipeline<'a> {
 
     /// Starts repair session after repair session, until they go wrong or another repair pipeline overtakes it. It is a success if the log takes any.
     pub(crate) async fn run(&self) -> Result<(), Setback> {
-        let mut waiting = VecDeque::from_iter(&self.route.repair_sessions);
+        let mut waiting = VecDeque::from(self.route.repair_sessions.clone());
         let mut free = Vec::from_iter(self.track.lanes().rev());
         let (mut carrying, mut logging) = (FuturesUnordered::new(), FuturesUnordered::new());
         let mut delivered = Vec::<Delivered>::new();
@@ -133,7 +133,7 @@ impl<'a> RepairPipeline<'a> {
                     logging.push(self.log(alike));
                     is_first
                 }
-                _ = self.window.enter(0, || self.canvass.timing.lag()), if gathers && !waiting.is_empty() && !free.is_empty() => {
+                _ = self.window.enter(0, || self.lines()), if gathers && !waiting.is_empty() && !free.is_empty() => {
                     let next = self.take_next(&mut waiting).and_then(|next| Some((next, free.pop()?)));
                     carrying.extend(next.map(|(repair_session, lane)| async move { (lane, self.deliver(&repair_session, lane).await) }));
                     true
@@ -147,13 +147,27 @@ impl<'a> RepairPipeline<'a> {
         logged.unwrap_or(Err(setback))
     }
 
+    /// The lag of the receivers' links, and the rate of their lines once the t slowest are set aside.
+    fn lines(&self) -> (Duration, u64) {
+        let (committee, list) = (&self.repairer.seat.committee, self.repairer.tasks.suspect_list());
+        let mut rates = Vec::from_iter(committee.members.iter().map(|member| list.rate(&member.id)));
+        (self.canvass.timing.lag(), *rates.select_nth_unstable(committee.t()).1)
+    }
+
     /// The next load, unless it has become needless. A large route takes minutes, in which jobs come to wait for other batches, and small
     /// repairs bring some.
-    fn take_next(&self, waiting: &mut VecDeque<&RepairSession>) -> Option<RepairSession> {
+    fn take_next(&self, waiting: &mut VecDeque<RepairSession>) -> Option<RepairSession> {
         let (repairer, current) = (self.repairer, self.repairer.seat.node.replica().current());
         let awaited = repairer.awaited_by_jobs(&current);
-        let mut next = waiting.remove(waiting.iter().position(|it| it.batches.meets(&awaited)).unwrap_or(0))?.clone();
+        let mut next = waiting.remove(waiting.iter().position(|it| it.batches.meets(&awaited)).unwrap_or(0))?;
         if self.track == Track::Large && next.sharings.is_empty() {
+            // What jobs have come to wait for goes by itself.
+            let rest = next.batches.without(&awaited);
+            let first = next.batches.without(&rest);
+            if [&first, &rest].iter().all(|it| (1..=Load::MAX_RANGES).contains(&it.as_slice().len())) {
+                waiting.push_front(RepairSession { batches: rest, ..next.clone() });
+                next.batches = first;
+            }
             let needed = custody_of(&repairer.seat, &current)?.1.sponsored(self.sponsor, &next.batches);
             let needed = needed.without(&repairer.floor(Track::Small).batches);
             if needed.as_slice().len() <= Load::MAX_RANGES {
@@ -331,7 +345,7 @@ impl<'a> RepairPipeline<'a> {
         // An attempt at a whole part takes most of the patience to stall. The load's other parts would be lost with it.
         let patience = self.patience.mul_f64(1.0 + 2.0 * method.elements() as f64 / PART as f64);
         let memory = |is_sender| method.memory(repair_session.is_hopeful, repairer.seat.committee.n(), is_sender);
-        let slot = self.window.enter(memory(true) + memory(false), || self.canvass.timing.lag()).await;
+        let slot = self.window.enter(memory(true) + memory(false), || self.lines()).await;
         let (awaited, entered) = (left.get(), Instant::now());
         let (senders, receivers) = self.convene(repair_session, part, senders, awaited).await?;
         left.keep(receivers);

@@ -2,13 +2,13 @@
 //!
 //! A part uses a few members' links at a time, and spends round trips on its checks, and seconds on any member that pauses. Meanwhile
 //! the others must keep the links busy. So the window is as wide as a member's memory allows, however long parts take.
-//! It is narrower only while the links have long queues, as narrow ones do, for one failure would then waste many minutes.
+//! It is narrower on narrow lines, and while links have long queues. Jobs would wait in those, and one failure would waste many minutes.
 //! See journal/mending-a-storm.md.
 
 use std::time::Duration;
 
-use ledgerline_committee::Class;
 use ledgerline_committee::budget::Use;
+use ledgerline_committee::{Class, USUAL_RATE};
 use tokio::sync::{Mutex, watch};
 use tokio::time::{Instant, timeout};
 
@@ -43,13 +43,13 @@ impl Window {
         Self { began: Instant::now(), turnstile: Mutex::default(), parts: watch::Sender::default() }
     }
 
-    /// Waits for a place for a part that takes so much memory, on links that have some `lag`.
-    pub(crate) async fn enter(&self, memory: usize, lag: impl Fn() -> Duration) -> Slot<'_> {
+    /// Waits for a place for a part that takes so much memory, on `lines` that have some lag, and send so many bytes a second.
+    pub(crate) async fn enter(&self, memory: usize, lines: impl Fn() -> (Duration, u64)) -> Slot<'_> {
         let (_turn, mut parts) = (self.turnstile.lock().await, self.parts.subscribe());
         let has_room = |parts: &Vec<usize>| {
-            let lag = lag();
+            let (lag, rate) = lines();
             let opened = self.began.elapsed().saturating_sub(lag * 3 / 2).div_duration_f64(OPENING).powi(2);
-            let open = opened.min(FULL.div_duration_f64(lag.max(FULL)));
+            let open = opened.min(FULL.div_duration_f64(lag.max(FULL))).min(rate as f64 / USUAL_RATE as f64);
             parts.len() < FEWEST || (parts.iter().sum::<usize>() + memory) as f64 <= open * MEMORY as f64
         };
         while timeout(LOOK, parts.wait_for(has_room)).await.is_err() {}
@@ -72,10 +72,14 @@ mod tests {
 
     /// How many parts of so many MB set out within some seconds, if none ends.
     async fn parts(megabytes: usize, lag: fn(Duration) -> Duration, seconds: u64) -> usize {
+        parts_at(USUAL_RATE, megabytes, lag, seconds).await
+    }
+
+    async fn parts_at(rate: u64, megabytes: usize, lag: fn(Duration) -> Duration, seconds: u64) -> usize {
         let (window, mut slots) = (Window::new(), Vec::new());
         let fill = async {
             loop {
-                slots.push(window.enter(megabytes << 20, || lag(window.began.elapsed())).await);
+                slots.push(window.enter(megabytes << 20, || (lag(window.began.elapsed()), rate)).await);
             }
         };
         _ = timeout(Duration::from_secs(seconds) + LOOK / 2, fill).await;
@@ -88,5 +92,6 @@ mod tests {
         assert_eq!([parts(12, none, 0).await, parts(12, none, 3).await, parts(12, none, 60).await], [FEWEST, 8, 24]);
         assert_eq!([parts(12, |_| FULL, 60).await, parts(48, none, 60).await], [24, 6]);
         assert_eq!([parts(12, |_| 2 * FULL, 60).await, parts(12, |since| since, 60).await], [12, FEWEST]);
+        assert_eq!([parts_at(USUAL_RATE / 2, 12, none, 60).await, parts_at(0, 12, none, 60).await], [12, FEWEST]);
     }
 }
