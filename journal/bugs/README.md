@@ -15,6 +15,8 @@ those that are open, and [an earlier table](../earlier-figures.md#what-the-fixes
 - [MD3. A withdrawal's notice loses its date in the archive](MD3-a-retired-notice-has-no-date.md)
 - [PY2 to PY4. What the tests of links and of totals leave, and what they cost](PY2-PY4-what-the-test-of-links-leaves.md)
 - [KA1. Jobs wait while pauses go round](KA1-pauses-that-go-round.md)
+- [AR7, AR10. What was left open in the archive](AR7-AR10-left-open.md)
+- [KA3. Restarts undo the repair of a large upload again and again](KA3-restarts-undo-a-large-batch.md)
 
 ## Partly fixed
 
@@ -86,6 +88,9 @@ those that are open, and [an earlier table](../earlier-figures.md#what-the-fixes
 - [ST1, continued. What all the other drivers have alike](ST1-what-all-the-others-have-alike.md)
 - [UL30, UL33. What a study was told before its review](UL30-UL33-what-is-said-before-review.md)
 - [UL7. Folders of the first two releases were marked as whoever's they were found to be](UL7-swapped-before-the-first-mark.md)
+- [AR1. Heirs could not bring back objects that only dropped blocks had confirmed](AR1-objects-of-dropped-blocks.md)
+- [AR6. A third of the slots, withholding, can destroy archived trips](AR6-a-third-of-the-slots.md)
+- [FI5. A date was carried onto a day that nothing marks](FI5-a-day-that-nothing-marks.md)
 
 ## Fixed
 
@@ -481,3 +486,14 @@ those that are open, and [an earlier table](../earlier-figures.md#what-the-fixes
 - [PG58b. After a recovery of the log, the pages called honest gateways forgers](PG58b-forged-after-a-recovery.md)
 - [UL2. Any 2t+1 nodes could have an old record blanked while its keepers were away](UL2-strangers-blank-a-record.md)
 - [UL34. Six ordinary forms were refused, some with wrong advice](UL34-forms-that-were-refused.md)
+- [AR11. A partition that turned the archive on retired nothing until its whole backlog was in objects](AR11-backlog-before-retirement.md)
+- [AR2. A quarter of the slots, lying and late, destroyed an object on 40 nodes](AR2-lying-slots-on-40-nodes.md)
+- [AR9. A job on archived rows never ended, if no fetch and chunk fitted between two handoffs](AR9-reads-that-no-tenure-fits.md)
+- [FS17. A newcomer flooded its own line](FS17-a-newcomer-floods-its-own-line.md)
+- [FT2. The median driver read the archive more often than its test allowed](FT2-median-driver-read-the-archive.md)
+- [FT4. The check of a sums job's version crashed](FT4-a-case-that-crashed.md)
+- [H11b. After a stuck handoff, an empty committee could unseat one that was only behind](H11b-unseated-after-a-redraw.md)
+- [KA2. Two halves of a committee swapped two large uploads for ever](KA2-two-uploads-swap-for-ever.md)
+- [KB2. The researcher's page called a published job turned down](KB2-the-page-calls-a-published-job-turned-down.md)
+- [KB3. A `contribute` that was cut off sent a withdrawn file again, after a loss](KB3-a-lost-upload-is-nobodys.md)
+- [The scrub of fragments could take two days, or never begin](scrub-of-fragments-skips.md)
