@@ -27,3 +27,6 @@ The expected failure had the node wait after a move, which nothing can tell from
 - **KD1.** A blank disk over `seats` or `log` alone, or a copy from before a handoff, lacks parts that the manifest lists, so the node waited. A part that is still there under the mount is now not missed. One that was moved away still is.
 
 Each has a test in `second_folders.rs`, and so has a handle that kept an unmounted disk busy.
+
+**KD8** is only partly mended. A merge that found the disk full ended the node, named the wrong disk, and lost the handles. The node now keeps them, says where it lacks room, and tries again each 30 s. It does not serve meanwhile: on that disk alone it would have an old log,
+which is the loss that this entry is about. Going back to the other folder until there is room would serve, and is not built.

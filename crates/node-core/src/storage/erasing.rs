@@ -15,13 +15,17 @@ impl Folder {
     pub fn erase_part(&self, name: &str, erase: impl Fn() -> io::Result<()>) -> io::Result<()> {
         let attempt = || self.retire(name).map_err(io::Error::from).and_then(|_retiring| erase());
         match attempt() {
-            Err(error) if matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) => {
+            Err(error) if is_full(&error) => {
                 self.data_dir()?.folder(name)?.iter().try_for_each(remove_bulk)?;
                 attempt()
             }
             outcome => outcome,
         }
     }
+}
+
+pub(super) fn is_full(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
 }
 
 /// Leaves the files that show a part to be there, and those that must be overwritten.

@@ -57,6 +57,8 @@ const STALE: &str = "is on a new disk, which lacks what this node last signed fo
 const LOOK: Duration = Duration::from_secs(1);
 /// Files that come back one by one have all come when nothing has grown for this long.
 const STILLNESS: Duration = Duration::from_secs(3);
+/// How soon a merge that found no room is tried again. Each try reads the shares back.
+const ROOM_PAUSE: Duration = Duration::from_secs(30);
 
 /// The names of the parts.
 type Manifest = BTreeSet<String>;
@@ -300,14 +302,27 @@ async fn take_up(folder: &Folder, displaced: &Mutex<Displaced>) -> Result<(), Fi
     lock(displaced).retain(|(name, _)| node.has(name).unwrap_or(true));
     make(folder)?;
     // The disk goes on record only afterwards, so it counts as stale until it has everything.
-    lock(displaced).iter().try_for_each(|(name, from)| merge::merge(folder, name, from))?;
-    lock(displaced).clear();
-    spare::give_up(folder).and_then(|()| begin(folder))?;
+    while let Err(error) = merge_all(folder, displaced) {
+        if !erasing::is_full(&error.cause) {
+            return Err(error);
+        }
+        let data = folder.data();
+        tracing::error!("waiting for room in {}, for what this node has signed for elsewhere", data.display());
+        sleep(ROOM_PAUSE).await;
+    }
+    begin(folder)?;
     if has_second_folder {
         // Any other copy of this disk lacks what was merged.
         folder.note_signing();
     }
     Ok(())
+}
+
+fn merge_all(folder: &Folder, displaced: &Mutex<Displaced>) -> Result<(), FileError> {
+    let mut displaced = lock(displaced);
+    displaced.iter().try_for_each(|(name, from)| merge::merge(folder, name, from))?;
+    displaced.clear();
+    spare::give_up(folder)
 }
 
 /// Opens the store in a seat's folder. One whose key is lost is set aside until Release, since the key may yet be found.

@@ -201,6 +201,24 @@ async fn a_node_leaves_its_spare_only_once_the_files_have_all_come_and_then_know
     assert!(machine.waits(), "it takes a stale copy");
 }
 
+fn fill_disk(machine: &Machine) -> faults::Injected {
+    let is_full =
+        |call, _: &Path| if call == faults::Call::Write { Err(ErrorKind::StorageFull.into()) } else { Ok(()) };
+    faults::inject(&machine.data(""), is_full)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_merge_that_finds_no_room_ends_no_node_and_is_done_once_there_is() {
+    let (machine, _, put_back) = in_spare().await;
+    put_back();
+    let (full, folder) = (fill_disk(&machine), machine.folder());
+    let mut starting = std::pin::pin!(await_data(&folder));
+    assert!(timeout(ROOM_PAUSE * 3, &mut starting).await.is_err());
+    drop(full);
+    starting.await.unwrap();
+    assert_eq!(machine.held(), [0, 1]);
+}
+
 #[tokio::test(start_paused = true)]
 async fn no_crash_amid_a_merge_loses_anything() {
     for last in 0.. {
@@ -240,4 +258,18 @@ async fn a_part_is_erased_though_a_full_disk_refuses_even_to_overwrite() {
     };
     running.erase_part(SEAT, erase).unwrap();
     assert!(!machine.waits() && std::io::read_to_string(key).unwrap().bytes().all(|byte| byte == 0));
+}
+
+mod open_bugs {
+    use super::*;
+
+    /// KD8. On `data` alone it would have an old disk.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "it waits for room")]
+    async fn a_node_serves_from_a_disk_that_is_too_full_to_take_its_spare() {
+        let (machine, _, put_back) = in_spare().await;
+        put_back();
+        let _full = fill_disk(&machine);
+        assert!(timeout(ROOM_PAUSE * 3, await_data(&machine.folder())).await.is_ok(), "it waits for room");
+    }
 }
