@@ -13,6 +13,6 @@ Of 39 real runs at a load of 100 to 200, the quickest took 38 s and the slowest 
 **Wrong guesses.** That the draw had been a minute late: that minute was the council's own term. That 180 s could be held in virtual time for every seed: the next change redrew one, and CI showed the liars' turns.
 
 **Fix.** The test of real processes waits three times as long, and asserts what it did. The time is now bounded in virtual time, where no machine can lengthen it.
-`withheld_parcels_leave_no_member_out_of_an_honest_leaders_re_sharing_or_of_a_release` in `lab/tests/world.rs` allows 180 s from an honest leader's start, and 250 from a liar's, in twelve runs.
+`withheld_parcels_leave_no_member_out_of_an_honest_leaders_re_sharing_or_of_a_release` in `lab/tests/world.rs` allows 110 s from an honest leader's start, and 250 from a liar's, in twelve runs. It used to allow 110 in all, in six, of which none happened to have both liars lead.
 
 **Not done.** Leaders could tell each other whom they have found out, but a liar would then name the honest. A shorter wait would strike honest dealers on slow lines.
