@@ -280,3 +280,20 @@ fn earlier_rules_take_a_frame_for_rubbish_by_its_first_bytes() {
         assert!(is_rubbish(&log.network.clone().under(Rules(3)), &entry) && !is_rubbish(&log.network, &entry));
     }
 }
+
+mod open_bugs {
+    use super::*;
+
+    /// P63. The approved job keeps its turn, since only reserved drivers upload.
+    #[test]
+    #[should_panic(expected = "it waits for six hours")]
+    fn a_standard_job_waits_one_and_a_half_periods_at_most_beside_a_lone_job_that_lacks_drivers() {
+        let mut log = reserving();
+        log.ask(0, Rates);
+        log.ask_with_approval();
+        log.upload(drivers_in(0..32).take(4));
+        let common = log.ask(0, Rates);
+        [61, 61].into_iter().for_each(|seconds| log.let_pass(seconds));
+        assert!(log.admitted(common).is_some(), "it waits for six hours");
+    }
+}
