@@ -10,4 +10,4 @@
 
 **Test.** `a_partition_with_a_backlog_retires_the_objects_of_its_first_epoch_before_it_makes_more`, in `lab/tests/history.rs`. With twenty objects on 4 Mbit/s the first retirement came after 114 s, for 180 without the fix.
 
-**Cost.** None: the same work is done in another order. The first retirement still takes a handoff and a summary.
+**Cost.** While a backlog lasts, each epoch begins with a generation of the summary. With epochs of a minute and 512 cities, real nodes retired about 12,000 rows a minute, for 16,000. Those were single runs of unlike builds. The first retirement still takes a handoff and a summary.

@@ -17,5 +17,6 @@ Repair can fill them while it is away, so this has both the hour and the eighth.
 We had [turned it down](../archive-off-by-default.md) as a way for liars to have slots moved twice. But a liar that gets its slots back has only what it would have had by staying. And the fragments that were repaired into them meanwhile are no more than it could ask for by denying that it has them.
 
 **Tests.** `an_absentee_whose_hour_liars_have_cut_short_has_the_same_slots_again_when_it_returns` takes the place of the expected failure, in `rules/slots.rs`. Three more there have a restart of several, a late return, a leaver and the cap.
+On eight real nodes two were killed until their slots had been refilled elsewhere. Each had all its 128 again 25 s after its restart.
 
 **Cost.** 44 bytes of state for each such absentee and two for each slot, for an hour. Those who had the slots meanwhile send on what they were given.

@@ -12,4 +12,7 @@ No page is made in a handoff. So the two withdrawals at 196 s stayed in the summ
 
 **Tests.** Two demands that had been taken out of `lab/tests/history.rs` are back. No partition fetches for a job unless its summary has yet to subtract a withdrawal, or it has none. And where nothing splits, the median driver is answered after every fragment has been destroyed.
 
+**What the restored step found.** It first waits until all that is due has been retired, and with seed 7 that never came. The archive had caught up exactly with the working generation, which was older than the lasting one. The log lets no generation succeed a later one,
+and members made a lasting one only from a working one that was further ahead. So nothing more was counted or retired until another row group came. Members now copy such a generation, in `seat/src/updating.rs`.
+
 A half of a split still scans until its summary is made again, which is [AR10](AR7-AR10-left-open.md).

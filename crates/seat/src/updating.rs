@@ -146,7 +146,10 @@ impl Planner<'_> {
     /// The next lasting generation, where the working one has passed the archive's end. As a rule it is that one less its last rows.
     fn lasting_update(&self, working: &Summary, lasting: Option<&Summary>) -> Option<NextPage> {
         let end = self.partition.lasting_end();
-        (end > 0 && working.end() > end).then_some(())?;
+        // The archive has just caught up with it, but the log lets no generation succeed a later one. So it is copied.
+        let is_too_old = lasting.is_some_and(|it| it.generation > working.generation && it.end() < working.end())
+            && self.kept(working.end()..end).is_empty();
+        (end > 0 && (working.end() > end || is_too_old)).then_some(())?;
         // One from empty would never succeed a confirmed one.
         let can_add = lasting.is_some() || self.partition.confirmed_summary().is_none();
         let to_add = self.cost_of(lasting.map_or(0, Summary::end)..end).filter(|_| can_add);
