@@ -42,6 +42,16 @@ In one soak of nine such faults, one strike was reseated, and was judged at eigh
 - `guesses.rs` first asked for the median itself without a pause, and showed that `--explain` uses the guess by comparing it with a quartile. Those differ anyway, at 68 masks and 70. It now asks for counts.
 - `sparse.rs` cannot have its first workload back with its first bound: that takes 441 products. Its drivers have two uploads in several cities, and the cost is by the padded row. So the test was wrong, and its change was right but for the slack.
 
+## The long checks
+
+The three parts that had failed in the fourth release ran once each, with seed 1, on an optimised build of 93716cfe with debug assertions. They shared six cores with other tests, at a load of 60 to 130.
+
+| Part | Seconds | Result |
+| --- | --- | --- |
+| `ordeal-disks` | 438 | passed: 148 answers and 5,275 receipts, with 6,242 failed calls on disks |
+| `ordeal-decrees` | about 430 | passed: 125 answers and 4,051 receipts, through five decrees |
+| `cases` | 1,021 | all 14 passed. A first try was stopped in its first minute, to lower the load |
+
 ## What is left
 
 - These mends have no test: a [sealer's marks and the roll call's wait](keeping-crews.md), the [return of free pages](summaries-on-time.md), and the [boundary in a relay's cache](review-of-overload-and-slots.md).

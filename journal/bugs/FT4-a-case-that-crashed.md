@@ -9,6 +9,6 @@ So the job had often ended, and there was no line. That line could also have bee
 
 **Fix.** It pauses three, which leaves too few for a rescue. It follows the job by its name, and gives no verdict unless the job is unanswered, and on one side of its admission throughout the upload.
 
-**Test.** The case itself, which counted none of 38 trips that came after the admission.
+**Test.** The case itself, which passed twice. It counted none of the 38 and 45 trips that came after the admission.
 
 **Cost.** None.
