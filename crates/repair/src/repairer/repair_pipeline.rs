@@ -81,6 +81,8 @@ pub struct RepairPipeline<'a> {
     patience: Duration,
     window: Window,
     began: Instant,
+    /// The batches that jobs waited for then.
+    first_awaited: Ranges,
 }
 
 impl<'a> RepairPipeline<'a> {
@@ -92,7 +94,9 @@ impl<'a> RepairPipeline<'a> {
         patience: Duration,
     ) -> Self {
         let canvass = repairer.canvass_for(track);
-        Self { repairer, canvass, track, route, sponsor, patience, window: Window::new(), began: Instant::now() }
+        let (began, first_awaited) =
+            (Instant::now(), repairer.awaited_by_jobs(&repairer.seat.node.replica().current()));
+        Self { repairer, canvass, track, route, sponsor, patience, window: Window::new(), began, first_awaited }
     }
 
     /// Starts repair session after repair session, until they go wrong or another repair pipeline overtakes it. It is a success if the log takes any.
@@ -140,7 +144,7 @@ impl<'a> RepairPipeline<'a> {
                 }
                 else => break,
             };
-            if !is_well || (!waiting.is_empty() && self.is_outranked()) {
+            if !is_well || (!waiting.is_empty() && (self.is_outranked() || self.delays_jobs(&waiting))) {
                 waiting.clear();
             }
         }
@@ -184,6 +188,21 @@ impl<'a> RepairPipeline<'a> {
         let at_stake = self.repairer.seat.stored_len(batches).min(PART) as f64 / PART as f64;
         let forbearance = LONGEST_PAUSE.mul_f64(at_stake) / (1 + u32::from(rescue));
         Audience { forbearance, ..self.canvass.fellows(seats) }
+    }
+
+    /// Whether jobs wait for none of the loads that are left, but for batches from another source, which the next route would begin with.
+    /// It would not if this one could have, and did not.
+    fn delays_jobs(&self, waiting: &VecDeque<RepairSession>) -> bool {
+        let (seat, current) = (&self.repairer.seat, self.repairer.seat.node.replica().current());
+        let Some((_, own)) = custody_of(seat, &current).filter(|_| self.track == Track::Large) else {
+            return false;
+        };
+        let (awaited, routed) = (self.repairer.awaited_by_jobs(&current), self.route.batches());
+        let mut elsewhere = own.unshared().without(&own.unshared().without(&awaited)).without(&routed);
+        if !routed.meets(&self.first_awaited) {
+            elsewhere = elsewhere.without(&self.first_awaited);
+        }
+        !elsewhere.is_empty() && !waiting.iter().any(|it| it.batches.meets(&awaited))
     }
 
     /// Whether a fellow leads too, as one may that took the floor while this member was out of reach, and this one is to give way.

@@ -16,11 +16,14 @@ impl Scenario {
         let drivers = trips / TRIPS_EACH;
         scenario.load(drivers, TRIPS_EACH);
         scenario.at(Duration::ZERO, [Step::CheckSummary]);
-        scenario.at(Duration::ZERO, (0..8).map(|nth| upload(drivers + nth)));
+        // From 6 on the seed counts full uploads, so that what no summary has can be too large for a top-up.
+        let (uploads, trips) = if seed < 6 { (8, 3) } else { (seed as usize, TRIPS_EACH) };
+        scenario
+            .at(Duration::ZERO, (0..uploads).map(|nth| Step::Contribute { driver: drivers + nth, trips, repeats: 0 }));
         scenario.at(Duration::ZERO, [Step::Settle, Step::AwaitHonestHolders, Step::NarrowNodes(kbit_s)]);
         scenario.at(Duration::ZERO, [Step::Phase("calm")].into_iter().chain(LOOKUPS).chain([Step::Settle]));
 
-        let storm = SECOND * 60;
+        let storm = SECOND * if seed < 6 { 60 } else { 150 };
         match seed % 6 {
             // Scans are asked first, and more of them than there are places.
             1 => {
