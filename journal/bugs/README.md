@@ -497,3 +497,4 @@ those that are open, and [an earlier table](../earlier-figures.md#what-the-fixes
 - [KB2. The researcher's page called a published job turned down](KB2-the-page-calls-a-published-job-turned-down.md)
 - [KB3. A `contribute` that was cut off sent a withdrawn file again, after a loss](KB3-a-lost-upload-is-nobodys.md)
 - [The scrub of fragments could take two days, or never begin](scrub-of-fragments-skips.md)
+- [FS15. Standard questions waited for a whole rescue, if their batches had another source](FS15-awaited-batches-from-another-source.md)
