@@ -242,6 +242,8 @@ One file for each decision: the problem, the options that were tried, their numb
 - [The checks of the fourth release](fourth-checks.md): what failed and why, a second reading of changed tests, and the promises that got weaker
 - [Ideas for what was said to have no fix](ideas-for-the-impossible.md)
 - [Changes before the first release](changes-before-the-first-release.md)
+- [Promises that had become weaker, and pages that disagreed](weaker-promises.md): each promise that had become weaker, and whether it is restored, a cost or an open bug
+- [Giving the checks back their strength](stricter-checks.md): which loosened tests were restored, and what they then showed
 
 ## Measurements
 
