@@ -20,6 +20,7 @@ pub enum Inference {
     AppAbove,
     CityAbove,
     OtherState,
+    HeadingZone,
     CityClock,
     OtherSeason,
     Parcels,
@@ -30,7 +31,7 @@ pub enum Inference {
 }
 
 impl Inference {
-    pub const ALL: [Self; 13] = {
+    pub const ALL: [Self; 14] = {
         use Inference::*;
         [
             Year,
@@ -39,6 +40,7 @@ impl Inference {
             AppAbove,
             CityAbove,
             OtherState,
+            HeadingZone,
             CityClock,
             OtherSeason,
             Parcels,
@@ -58,6 +60,7 @@ impl Inference {
             Self::AppAbove => "app_above",
             Self::CityAbove => "city_above",
             Self::OtherState => "other_state",
+            Self::HeadingZone => "heading_zone",
             Self::CityClock => "city_clock",
             Self::OtherSeason => "other_season",
             Self::Parcels => "parcels",
@@ -87,6 +90,10 @@ impl Inference {
             }
             Self::CityAbove => {
                 "These rows name no city. Was it the last one above them? If not, you are asked for their cities."
+            }
+            Self::HeadingZone => {
+                "A heading seems to name another time zone than yours. Were the trips at the hours shown? If not, they are \
+                 saved as they are written."
             }
             Self::CityClock => {
                 "These times are not in the time zone of their city. Were the trips in that city, at the hours shown? If not, \

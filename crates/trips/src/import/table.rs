@@ -58,6 +58,8 @@ pub struct Table {
     pub(super) marks: BTreeSet<String>,
     /// The zones that followed times in their cells, by row and column.
     pub(super) zones: HashMap<(usize, usize), Written>,
+    /// Those that headings seem to end in, by column. EST may as well stand for an estimate.
+    pub(super) heading_zones: HashMap<usize, Written>,
     /// The column that gave some of those instead.
     pub(super) zone_column: Option<String>,
     /// What the file has in the cells that were rewritten, by row and column.

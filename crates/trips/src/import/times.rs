@@ -193,7 +193,7 @@ impl Times<'_> {
 
     fn time(&self, text: &str, source: &Source, utc: Option<&str>) -> Result<Timestamp, Fault> {
         let RowReader { table, recipe, .. } = self.0;
-        let hint = utc.map(Hint::Utc).or(self.zone().map(Hint::Zone)).unwrap_or(Hint::Nothing);
+        let hint = || utc.map(Hint::Utc).or(self.zone().map(Hint::Zone)).unwrap_or(Hint::Nothing);
         // One zone in a row does for its start and its end.
         let ends = ["started_at", "ended_at"].into_iter().filter_map(|it| recipe.fields.get(it));
         let mut sources = [source].into_iter().chain(ends).take_while(|_| !table.zones.is_empty());
@@ -201,7 +201,7 @@ impl Times<'_> {
         let written = written.map(|it| if self.ends_in_winter() { it } else { it.in_any_season() });
         // Nobody who is paid in dollars has a clock that shows UTC.
         match own_offset(text) {
-            Some(0) if matches!(hint, Hint::Nothing) && !recipe.own_columns => {
+            Some(0) if matches!(hint(), Hint::Nothing) && !recipe.own_columns => {
                 Err(format!("\"{text}\" is in UTC, and the time zone is not known").into())
             }
             None if written.is_none() && source.column.as_deref().is_some_and(|it| says(it, "utc")) => {
@@ -212,8 +212,23 @@ impl Times<'_> {
                     format!("\"{text}\" is not the time on your clock. If it is in UTC, put a Z after it").into()
                 })
             }
-            _ => Ok(timestamp_in(text, written, recipe.date_order(), hint)?),
+            _ => {
+                let read = |written| timestamp_in(text, written, recipe.date_order(), hint());
+                let time = read(written)?;
+                let headed = self.heading_zone(source).filter(|_| written.is_none()).and_then(|it| read(Some(it)).ok());
+                let allows = || recipe.consent.allows(Inference::HeadingZone, self.0.row.place.row);
+                Ok(headed.filter(|&moved| moved != time && allows()).unwrap_or(time))
+            }
         }
+    }
+
+    /// The zone that a column's heading seems to name, or else the start's or the end's.
+    fn heading_zone(&self, source: &Source) -> Option<Written> {
+        let RowReader { table, recipe, .. } = self.0;
+        let ends = ["started_at", "ended_at"].into_iter().filter_map(|it| recipe.column(it));
+        let mut columns =
+            source.column.as_deref().into_iter().chain(ends).take_while(|_| !table.heading_zones.is_empty());
+        columns.find_map(|it| Some(table.heading_zones.get(&table.find(it)?)?.in_any_season()))
     }
 
     fn written(&self, column: &str) -> Option<Written> {

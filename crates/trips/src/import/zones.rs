@@ -61,7 +61,7 @@ pub fn take_from_cells(table: &mut Table) -> bool {
     has_any
 }
 
-/// Gives a time with no zone of its own the one that its heading names, or its row has in a column of zones.
+/// Gives a time with no zone of its own the one that its row has in a column of zones, and notes those that headings name.
 pub fn take_from_elsewhere(table: &mut Table, ignored: &[String]) {
     let called = |name: &str| Some(split(&format!("12:00 {name}"))?.1);
     let with_zones = |heading: &String| {
@@ -71,21 +71,24 @@ pub fn take_from_elsewhere(table: &mut Table, ignored: &[String]) {
         Some((heading.clone(), zones))
     };
     let (column, zones) = table.header.iter().find_map(with_zones).unwrap_or_default();
-    let (mut found, mut agrees) = (Vec::new(), !zones.is_empty());
+    let (mut found, mut of_headings) = (Vec::new(), Vec::new());
+    let mut agrees = !zones.is_empty();
     for (at, heading) in table.header.iter().enumerate().filter(|(_, it)| **it != column) {
         let last_word = words(heading).trim_end_matches(" time").rsplit(' ').next().and_then(called);
         let headed = last_word.filter(|it| matches!(it, Written::Region(..)));
-        let rows = table.rows.iter().take_while(|_| headed.is_some() || !zones.is_empty());
+        of_headings.extend(headed.map(|zone| (at, zone)));
+        let rows = table.rows.iter().take_while(|_| !zones.is_empty());
         for row in rows.filter(|row| time_of_day(row.cells.get(at)).is_some()) {
             let place = (row.place.row, at);
             let own = table.zones.get(&place).copied().or_else(|| own_offset(row.cells.get(at)).map(Written::Offset));
             let beside = zones.get(table.cell(row, &column)).copied();
             agrees &=
                 own.or(headed).zip(beside).is_none_or(|(one, other)| one.in_any_season() == other.in_any_season());
-            found.extend(headed.or(beside).filter(|_| own.is_none()).map(|zone| (place, zone)));
+            found.extend(beside.filter(|_| own.is_none()).map(|zone| (place, zone)));
         }
     }
     table.zones.extend(found);
+    table.heading_zones.extend(of_headings);
     table.zone_column = agrees.then_some(column);
 }
 

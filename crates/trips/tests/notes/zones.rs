@@ -14,11 +14,21 @@ fn a_zone_in_a_heading_or_in_a_column_is_as_good_as_one_after_each_time() {
     for (headings, rows) in ["CT", "CDT", "Central"].into_iter().flat_map(tables) {
         assert_eq!(times(&headings, &rows.each_ref().map(String::as_str), json!({})), DRIVEN, "{headings}");
     }
-    for (headings, rows) in tables("ET") {
+    for ((headings, rows), key) in tables("ET").into_iter().zip(["heading_zone", "city_clock"]) {
         let table = format!("{headings},Miles,Base Pay\n{},4,8", rows[0]);
-        assert_eq!(proposed(read(&[&table], json!({}))), [("city_clock", vec![2])], "{headings}");
-        let moved = trips(&[&table], saying(&[("city_clock", "yes")]));
+        assert_eq!(proposed(read(&[&table], json!({}))), [(key, vec![2])], "{headings}");
+        let moved = trips(&[&table], saying(&[(key, "yes")]));
         assert_eq!(moved[0].started_at.to_string(), "2024-06-13T18:30:00-05:00");
+    }
+}
+
+#[test]
+fn a_heading_moves_no_time_without_the_drivers_word_since_it_may_speak_of_an_estimate() {
+    for headings in ["Date,Start,End (est.)", "Date,Start time (est),End", "Date,START (EST),END"] {
+        let table = format!("{headings},Miles,Base Pay\n6/13/2024,13:00,13:25,4,8");
+        assert_eq!(proposed(read(&[&table], in_chicago())), [("heading_zone", vec![2])], "{headings}");
+        let read = |answer| times(headings, &["6/13/2024,13:00,13:25"], saying(&[("heading_zone", answer)])).remove(0);
+        assert_eq!(["yes", "no"].map(read), ["2024-06-13 12:00 25", "2024-06-13 13:00 25"]);
     }
 }
 
