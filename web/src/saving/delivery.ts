@@ -33,13 +33,10 @@ export class Delivery {
   /** The most pieces that 2t+1 members have had, and how many tries have not bettered that. The slow ones are then needed. */
   private best = -1;
   private vainTries = 0;
-  private tries = 0;
 
-  /** `holds` says by seat whether the log takes a member to be present, and to have every batch. */
   constructor(
     readonly members: Member[],
     readonly draft: Draft,
-    private readonly holds = members.map(() => true),
   ) {
     this.seats = members.map(({ id }, index) => ({ id, index, taken: 0, graceMs: 0 }));
     this.faults = tolerated(members.length);
@@ -54,12 +51,7 @@ export class Delivery {
     const reached = seats.map(({ taken }) => taken).sort((a, b) => b - a)[2 * faults];
     [this.best, this.vainTries] = reached > this.best ? [reached, 0] : [this.best, this.vainTries + 1];
     const graceMs = backoff(this.vainTries, GRACE_MS, LONGEST_GRACE_MS);
-    for (const seat of seats) {
-      // A committee often lacks a member for hours. Such a one is offered its share, but is not waited for unless it is needed.
-      const isAwaited = this.holds[seat.index] || this.tries > 0;
-      Object.assign(seat, { said: { fate: "held" }, failure: undefined, graceMs: isAwaited ? graceMs : 0 });
-    }
-    this.tries++;
+    for (const seat of seats) Object.assign(seat, { said: { fate: "held" }, failure: undefined, graceMs });
     const those = (...kinds: string[]) => seats.filter(({ said }) => said && kinds.includes(said.fate));
     const call = (seat: Seat, verb: string, body: Bytes) =>
       gateways.call(`members/${seat.id}/${verb}`, body, json<Fate>);

@@ -14,7 +14,7 @@ use crate::decrees::{FOUNDERS, OTHERS, apart, lose_council, recover, start};
 use crate::harness::{Cooperative, in_time};
 use crate::trips::UNGUARDED;
 
-async fn device(network: &Cooperative, secret: &Seed) -> (Client, Courier, Driver) {
+pub async fn device(network: &Cooperative, secret: &Seed) -> (Client, Courier, Driver) {
     let (home, key) = (network.home(), SigningKey::new(&Seed::fresh()));
     let enrol = |key| Enrolment::new(home.network(), &home.key("enrolment").unwrap(), key);
     let client = Client::start(home.network().clone(), &key, None, Vec::new());
@@ -43,13 +43,13 @@ async fn until(client: &Client, work: Pin<&mut MaybeDone<impl Future>>, has_come
     is_held
 }
 
-async fn until_its_upload(client: &Client, work: Pin<&mut MaybeDone<impl Future>>) -> bool {
+pub async fn until_its_upload(client: &Client, work: Pin<&mut MaybeDone<impl Future>>) -> bool {
     let before = in_time("it catches up", client.catch_up()).await.state.extent().batches;
     until(client, work, |state| state.extent().batches > before).await
 }
 
 /// Plays a race until its first device has been held. What it asserts must be true of every try.
-async fn staged(race: impl AsyncFn() -> bool) {
+pub async fn staged(race: impl AsyncFn() -> bool) {
     for _ in 0..6 {
         if race().await {
             return;
@@ -59,7 +59,7 @@ async fn staged(race: impl AsyncFn() -> bool) {
     panic!("the race was never staged");
 }
 
-async fn go_on<F: Future>(mut work: Pin<&mut MaybeDone<F>>) -> F::Output {
+pub async fn go_on<F: Future>(mut work: Pin<&mut MaybeDone<F>>) -> F::Output {
     in_time("it ends", work.as_mut()).await;
     work.take_output().unwrap()
 }
