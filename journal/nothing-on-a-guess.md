@@ -67,3 +67,15 @@ The page's importer, in Node.js, best of three:
 | Uber's zip, 20,000 | 772, and now 828 | 351, and now 288 | 66, and now 65 |
 
 Each answer now shapes the table again, which is that rise. The module grew from 4.26 MB to 4.43.
+
+**That rise, later.** Timed by turns, each further answer took 1.6 to 2 times as long as in the fourth release. Keeping the shaped table between answers was not tried, since that is how corrections came too late before.
+A profile showed the same texts parsed again and again. An offset is now sought only in a time that can have one, a date that its day's rows repeat is read once, and a time in figures skips the rewriting. These were not timed apart.
+
+| Notes of 20,000 rows | The fourth release | Before | After |
+| --- | --- | --- | --- |
+| the page's importer, a further answer (median of five, load 40 to 140) | 285 to 361 ms | 473 | 259 to 302 |
+| the same, with ranges and carried dates | 288 to 364 | 563 | 346 to 413 |
+| the command's `--dry-run` (processor time, three runs) | 0.49 to 0.50 s | 0.56 to 0.57 | 0.41 to 0.42 |
+
+The last two figures of the command are the dev build's. With 200,000 rows it takes 4.5 s and 211 MB, for 5.2 s and 262. With 200 rows, and with a real export of Uber's, the releases are level.
+Three files of real exports and a real table of notes were rewritten in 289 ways. None was misread. Three that changed one line's currency lost that ride, and listed it.

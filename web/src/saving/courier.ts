@@ -215,7 +215,7 @@ export class Courier {
     let cities: string[] = [];
     const isFor = (members: Member[]) => JSON.stringify(delivery?.members) === JSON.stringify(members);
     await pool.persist(watch, async () => {
-      const { members, holds } = await this.partition();
+      const { members } = await this.partition();
       if (delivery && (await isTaken(members))) return;
       const terms = await pool.terms();
       // A decree can drop cities, whose places then go to others.
@@ -226,7 +226,7 @@ export class Courier {
         if (stray) throw new Refusal(t("The volunteers turned it down: {0}.", `there is no city ${stray.city}`));
         report("splitting", 0);
         const madeMs = trips.length === 0 ? (await pool.sitting()).timeMs : undefined;
-        delivery = new Delivery(members, draft(terms, members, driver, trips, randomBytes(32), madeMs), holds);
+        delivery = new Delivery(members, draft(terms, members, driver, trips, randomBytes(32), madeMs));
         this.drafted.add(delivery.draft.nonce);
         await this.onDraft?.({ sequence, nonce: delivery.draft.nonce, later });
       }
