@@ -17,6 +17,8 @@ those that are open, and [an earlier table](../earlier-figures.md#what-the-fixes
 - [KA1. Jobs wait while pauses go round](KA1-pauses-that-go-round.md)
 - [AR7, AR10. What was left open in the archive](AR7-AR10-left-open.md)
 - [KA3. Restarts undo the repair of a large upload again and again](KA3-restarts-undo-a-large-batch.md)
+- [UL10. The page's importer once ended in a memory fault](UL10-a-fault-in-a-trial-build.md)
+- [UL21. The page waits for a member that has vanished](UL21-the-page-waits-for-the-vanished.md)
 
 ## Partly fixed
 
