@@ -56,4 +56,4 @@ The three parts that had failed in the fourth release ran once each, with seed 1
 
 - These mends have no test: a [sealer's marks and the roll call's wait](keeping-crews.md), the [return of free pages](summaries-on-time.md), and the [boundary in a relay's cache](review-of-overload-and-slots.md).
   [JB8's](bugs/JB8-a-spent-petition-by-an-old-state.md) meets its race only by chance.
-- The archive's ordeals and `upgrading --packs` have not been run in their restored forms.
+- The archive's ordeals have not been run in their restored form. `upgrading --packs`, from e3dd2c2e, passed its check after the switch. It was stopped 135 s into the 240 that it allows for retirement, so that part has no result.
