@@ -257,3 +257,4 @@ One file for each decision: the problem, the options that were tried, their numb
 - [What the first release's fixes cost](what-the-first-fixes-cost.md)
 - [What surviving bad disks cost](cost-of-surviving-bad-disks.md)
 - [One machine, made hard](hard-bench.md): one committee of 22 beside slow members and in storms, with each wait beside its limit
+- [Full size, a third time](full-size-third-run.md): nothing lost, every target missed, and why the storm did not end

@@ -19,6 +19,10 @@ those that are open, and [an earlier table](../earlier-figures.md#what-the-fixes
 - [KA3. Restarts undo the repair of a large upload again and again](KA3-restarts-undo-a-large-batch.md)
 - [UL10. The page's importer once ended in a memory fault](UL10-a-fault-in-a-trial-build.md)
 - [UL21. The page waits for a member that has vanished](UL21-the-page-waits-for-the-vanished.md)
+- [FS16. Nearly half of a scan's chunks are summed more than once](FS16-chunks-are-summed-again.md)
+- [FS18. A total can take 4 to 9 s to go up the tree](FS18-totals-wait-in-the-tree.md)
+- [FS19. A rescue's window stayed narrow for ten minutes](FS19-a-window-stays-narrow.md)
+- [FS20. A rescued committee was short of full holders for 18 minutes](FS20-top-ups-after-a-rescue.md)
 
 ## Partly fixed
 
