@@ -504,3 +504,4 @@ those that are open, and [an earlier table](../earlier-figures.md#what-the-fixes
 - [KB3. A `contribute` that was cut off sent a withdrawn file again, after a loss](KB3-a-lost-upload-is-nobodys.md)
 - [The scrub of fragments could take two days, or never begin](scrub-of-fragments-skips.md)
 - [FS15. Standard questions waited for a whole rescue, if their batches had another source](FS15-awaited-batches-from-another-source.md)
+- [TS5. A test took an earlier top-up for the repair that it waited for](TS5-an-earlier-top-up-ended-a-wait.md)
