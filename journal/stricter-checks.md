@@ -12,7 +12,7 @@ Each was to be restored, or replaced by one as strict that does not fail by chan
 | The checker's standstill | A strike in which any committee was replaced went unjudged, 12 times in 108, and any word passed for a reason | Every strike is judged: see below. A reason must name the cause, or say that the job is queued or under way |
 | The archive's ordeals | Epochs of 40 s for seven minutes, and the analysts paused while rows had to be retired | 30 s for ten minutes, and nobody pauses |
 | `upgrading --packs` | No traffic while it archived, and any new object reset its clock | Traffic goes on, and all must be retired in 180 s and three epochs |
-| H10's expected failure | It stopped at the first bad seed of twelve | All twelve are run, and any wrong answer or loss fails it. That found a seed in which an upload got no receipt either, which the known issues lacked. It takes 5.5 core-minutes, for one |
+| H10's expected failure | It stopped at the first bad seed of twelve | All twelve are run, and a wrong answer or loss before a seed's stall fails it. What follows the stall is still not checked. That found a seed in which an upload got no receipt either, which the known issues lacked. It takes 5.5 core-minutes, for one |
 | K20's control | A seed was dropped whatever went wrong without handoffs | Only for a stall |
 | `review.rs` | Any reason passed until the right one came | Only that the log cannot be heard |
 | `wide_fits…` | It would have passed if the list's two seconds had grown to sixty | The list may take 6 s of processor time, and takes 1.7. A busy machine adds to the clock's time, and not to that |

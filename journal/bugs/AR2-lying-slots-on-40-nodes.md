@@ -30,7 +30,7 @@ Both orders by lot lost objects to decoys, on seed 2. The first half of the last
 
 **Fix.** An object is *late* once it is 64 below its threshold, which among 800 owners is about the 640 that it was. A late one has three fifths of the link and a rescue's class, and three reads overlap. Only the coding is admitted with its full memory, and that waits for nobody.
 
-**Test.** `an_archive_of_ten_years_outlasts_lying_slots_on_a_roster_that_has_shrunk_to_40` was the expected failure, and now has both seeds. The simulation's time for such a repair fell from 18 s to 8 with the overlap, and is still calculated, not measured.
+**Test.** `an_archive_of_ten_years_outlasts_lying_slots_on_a_roster_that_has_shrunk_to_40` was the expected failure, and now has both seeds. The simulation's time for such a repair fell from 18 s to 9 with the overlap, and is still calculated, not measured.
 `slow_reads_overlap_and_one_that_fails_costs_nothing` has the overlap itself.
 
 **Cost.** Under that attack repair moves 2.2 times the bytes, within three fifths of a link. On a small roster the fragments of a dead node are now sent beside rescues of shares, and no longer give way to jobs.

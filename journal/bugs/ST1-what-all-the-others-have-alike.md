@@ -15,6 +15,9 @@ Both have one cause. The audit takes an amount to differ from driver to driver. 
 **A wrong guess (KD9).** The first form took a total for a count only if it read no amount. A test of the fix wrote `sum(base_pay_cents + 1)`, and read the same driver's total from a covariance less a variance.
 Now only a weighted sum of amounts that can be zero is taken to hold no count. Any other total is cut by the count of its trips, arm by arm of a `CASE`. `nor_does_a_count_that_is_hidden_in_a_total` tests that.
 
+**That is not the end of it (KE1, open).** A second test wrote `sum(2 * CASE WHEN platform = 'uber' THEN 1 ELSE 0 END)`, and `sum(surge_pct - 100)` where there is one surge. Each counts some trips, and is cut by the count of all.
+`counted` would have to follow every `CASE` inside a total, and take the surged trips for a set. That was not built. `nor_does_a_count_of_some_trips_that_is_hidden_in_a_total` is expected to fail.
+
 | Option | Verdict |
 | --- | --- |
 | odd and even alone | on paper: `(n - 2) * (n - 3) * pay` passes, as does `pay // n` beside `n * pay` |

@@ -23,11 +23,11 @@ const OBJECTS: usize = 60;
 const FIRST_YEAR: usize = 12;
 const TENTH_YEAR: usize = 122;
 const FRAGMENT: usize = 66_000;
-/// The seconds between one member's repairs beside [slow liars](crate::slow). They can draw out the count by 8, the
+/// The seconds between one member's repairs beside [slow liars](crate::slow). They can draw out each of two counts by 8, the
 /// read by 18 and the sending by 36, or by 120 more in a class that links hold back. Reads overlap too, and so do not set the pace.
-const SLOW_RESCUE_S: i64 = (8 + 18 + 36_usize).div_ceil(repair::AT_ONCE) as i64;
+const SLOW_RESCUE_S: i64 = (2 * 8 + 18 + 36_usize).div_ceil(repair::AT_ONCE) as i64;
 const _: () = assert!(18 / repair::READS_AT_ONCE as i64 <= SLOW_RESCUE_S);
-const SLOW_REPAIR_S: i64 = (8 + 18 + 36 + 120) / repair::AT_ONCE as i64;
+const SLOW_REPAIR_S: i64 = (2 * 8 + 18 + 36 + 120) / repair::AT_ONCE as i64;
 
 struct Node {
     candidate: Candidate,

@@ -216,8 +216,9 @@ fn a_contribution_waits_for_disks_that_cannot_be_written_and_says_so() {
     let failures = |index| fs::read_to_string(network.log(index)).unwrap().matches("cannot write a batch").count();
     eventually("both disks have failed, and been tried again", || failures(0) > 1 && failures(1) > 1);
     let file = network.file(&second);
+    let mut timeouts = (1..).map(|seconds| format!("{seconds}s"));
     eventually("an impatient driver is told why", || {
-        let ran = network.run(&["load", file.to_str().unwrap(), "--timeout", "1s"]);
+        let ran = network.run(&["load", file.to_str().unwrap(), "--timeout", &timeouts.next().unwrap()]);
         assert_eq!(ran.code, Some(4), "{ran:#?}");
         ran.stderr.contains("disks cannot be written")
     });

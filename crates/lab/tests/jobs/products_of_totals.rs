@@ -44,7 +44,9 @@ fn a_figure_that_mixes_two_kinds_of_trip_needs_enough_drivers_with_both() {
         "median(net)",
     ] {
         for drivers in [1, 2, 3] {
-            let trips = with_both(&[(4, &[AS_USUAL; 2]), (4, &[ON_LYFT; 2])], drivers);
+            // The others' counts vary, or the test of counts would withhold some of these by itself.
+            let others = Vec::from_iter((2..8).flat_map(|n| [(3, &[AS_USUAL; 7][..n]), (3, &[ON_LYFT; 7][..n])]));
+            let trips = with_both(&others, drivers);
             assert_eq!(is_withheld(&trips, figures, DRIVERS), drivers < 3, "{figures}, {drivers}");
         }
     }
@@ -137,6 +139,21 @@ fn nor_does_a_count_that_is_hidden_in_a_total() {
 
 mod open_bugs {
     use super::*;
+
+    /// KE1. Only a `CASE` that is the whole of a total is seen to count some trips.
+    #[test]
+    #[should_panic(expected = "a count of some trips gives one driver's total")]
+    fn nor_does_a_count_of_some_trips_that_is_hidden_in_a_total() {
+        let most = [AS_USUAL, AS_USUAL, AS_USUAL, ON_LYFT, ON_LYFT, ON_LYFT];
+        let trips = careers(&[(6, &most[1..5]), (6, &most[1..]), (1, &most[..5])]);
+        let withholds = |n| {
+            let drivers = format!("(SELECT {n} AS n, sum(base_pay_cents) AS pay FROM trips GROUP BY driver_id)");
+            is_withheld(&trips, "sum(pay), covar_pop(n, pay)", &drivers)
+        };
+        assert!(withholds("count_if(platform = 'uber')"));
+        let hidden = "sum(2 * CASE WHEN platform = 'uber' THEN 1 ELSE 0 END)";
+        assert!(withholds(hidden), "a count of some trips gives one driver's total");
+    }
 
     /// PY2. A median is some driver's total, and that driver may have one trip in it.
     #[test]
