@@ -17,4 +17,12 @@
 And the year at first turned only between December and January, in either direction. A test of the fix had 3/14 under 12/29/2023 saved in March 2023, on a true yes (KD4).
 A heading's zone was at first as good as a cell's, so `End (est.)` moved every trip by an hour if the driver had given their zone (KD7). Telling the two apart by capitals fails on `start_est` and `END (EST)`, so the driver does.
 
+**A test of those two fixes found that each saved wrong trips.** Both are mended, each with a test that failed before.
+
+- KE2. Under `Start (ET)`, with New York's zone given, a Chicago trip of 13:00 ET was saved at 13:00, unasked. Headings' zones had moved to a map of their own, which the choice of a row's clock did not read.
+  It does now, unless the driver has said no to `heading_zone`. Such a row is asked both that and `city_clock`.
+- KE3. One forgotten 4/17 among June's rows put itself and every later row in the next year, on a yes. A row that is months out of its turn cannot be told from a new year with a break of over half a year.
+  So where the dates under one written year have both, no year is carried from the earlier of them on. Those rows are asked for their dates, and a year on the first lets the rest go on.
+  Passing over only the late row would misdate the rest of a driver who really took the break. A stray row that turns no year, such as a last 12/20 under February, still takes the year above, as the question shows.
+
 **Test.** `crates/trips/tests/notes/{zones,times,guesses,workbooks}.rs`.

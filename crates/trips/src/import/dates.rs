@@ -15,6 +15,8 @@ use crate::text::words::{looks, says};
 
 /// A row may be so far out of its turn. One that seems further is in the next year.
 const LATE_DAYS: i32 = 31;
+/// After more days than these, a date is nearer if it is read the other way.
+const LONG_BREAK_DAYS: i32 = 182;
 
 static YEAR: LazyLock<Regex> = LazyLock::new(|| pattern(r"^(20\d\d)(\.0)?$"));
 static DAY_AND_MONTH: LazyLock<Regex> = LazyLock::new(|| pattern(r"^(.*\b\d\d?([/.-])\d\d?)\.?$"));
@@ -59,16 +61,30 @@ pub fn years_down(table: &mut Table, recipe: &Recipe, consent: &Consent) {
     let dates = Vec::from_iter(lines.into_iter().zip(&completed).filter_map(dated));
     let is_backward = dates.windows(2).map(|it| (it[1].2 - it[0].2).signum()).sum::<i32>() < -1;
     let onward = if is_backward { -1 } else { 1 };
-    let (mut last, mut years) = (None, BTreeMap::new());
-    for (row, written, day) in dates {
-        let carried = |(year, above): (i32, i32)| year - onward * (onward * (day - above) + LATE_DAYS).div_euclid(365);
-        last = written.or(last.map(carried)).map(|year| (year, day));
-        years.insert(row, last.map(|(year, _)| year.to_string()));
+    let mut years = BTreeMap::new();
+    for run in dates.chunk_by(|_, (_, written, _)| written.is_none()) {
+        let carried = run[0].1.map(|year| carry(year, &Vec::from_iter(run.iter().map(|it| it.2)), onward));
+        let year = |at: usize| Some(carried.as_ref()?.get(at)?.to_string());
+        years.extend(run.iter().enumerate().map(|(at, (row, ..))| (*row, year(at))));
     }
     table.rewrite(at, |row, cell| {
         let date = whole(cell, "", years.range(..=row.place.row).next_back()?.1.as_ref()?)?;
         consent.allows(Inference::YearAbove, row.place.row).then_some(date)
     });
+}
+
+/// The years of some days of the year, from that of the first, for as long as they are plain. A row that is months out of its turn
+/// looks like a new year and a long break, so where there are both, nothing is carried from the earlier of them on.
+fn carry(first: i32, days: &[i32], onward: i32) -> Vec<i32> {
+    let (mut years, mut turn, mut long_break) = (vec![first], None, None);
+    for at in 1..days.len() {
+        let step = onward * (days[at] - days[at - 1]) + LATE_DAYS;
+        years.push(years[at - 1] - onward * step.div_euclid(365));
+        turn = turn.or((years[at] != first).then_some(at));
+        long_break = long_break.or((step.rem_euclid(365) - LATE_DAYS > LONG_BREAK_DAYS).then_some(at));
+    }
+    years.truncate(turn.zip(long_break).map_or(days.len(), |(one, other)| one.min(other)));
+    years
 }
 
 fn whole(cell: &str, month: &str, year: &str) -> Option<String> {

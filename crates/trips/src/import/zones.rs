@@ -167,11 +167,14 @@ impl<'a> Clock<'a> {
     }
 }
 
-/// The offsets and the zones that a row's times come with.
+/// The offsets and the zones that a row's times come with, in their cells or their headings.
 fn claims(table: &Table, recipe: &Recipe, row: &Row) -> impl Iterator<Item = Written> {
     ["started_at", "ended_at", "started_on"].into_iter().filter_map(|it| recipe.column(it)).filter_map(|column| {
-        let taken_out = table.zones.get(&(row.place.row, table.find(column)?)).copied();
-        taken_out.or_else(|| own_offset(table.cell(row, column)).map(Written::Offset))
+        let (at, cell) = (table.find(column)?, table.cell(row, column));
+        let is_headed = |_: &Written| time_of_day(cell).is_some() && !recipe.consent.is_refused(Inference::HeadingZone);
+        let headed = || table.heading_zones.get(&at).copied().filter(is_headed);
+        let taken_out = table.zones.get(&(row.place.row, at)).copied();
+        taken_out.or_else(|| own_offset(cell).map(Written::Offset)).or_else(headed)
     })
 }
 

@@ -75,6 +75,29 @@ fn a_year_that_is_written_once_holds_for_the_rows_below_on_the_drivers_word() {
 }
 
 #[test]
+fn a_row_that_is_months_out_of_its_turn_is_asked_for_its_year_and_moves_no_other() {
+    for (dates, late) in [
+        ("6/13/2024 6/22 4/17 6/23 6/24", "4/17/2024"),
+        ("6/13/2024 6/22 4/17 4/18 6/24", "4/17/2024"),
+        ("6/13/2024 6/22 4/17", "4/17/2024"),
+        ("8/13/2024 8/22 1/15 8/23 8/24", "1/15/2024"),
+        ("2/13/2024 2/22 12/20 2/23 2/24", "12/20/2023"),
+        ("6/24/2024 6/23 8/17 6/22 6/21 6/20", "8/17/2024"),
+    ] {
+        let row = |(at, date)| format!("{date},19:30,25,4.{at},8.{at}5");
+        let rows = Vec::from_iter(dates.split(' ').enumerate().map(row));
+        let mut table = Vec::from_iter([HEADINGS].into_iter().chain(rows.iter().map(String::as_str)));
+        let said = || saying(&[("year_above", "yes"), ("real_trips", "all")]);
+        assert_eq!(odd_cells(read(&table, said()))[0], (4, "Date".into()), "{dates}");
+        let corrected = row((2, late));
+        table[3] = &corrected;
+        let mut years = Vec::from_iter(trips(&table, said()).iter().map(|it| it.started_at.to_string()));
+        years.retain(|it| it.starts_with("2024"));
+        assert_eq!(years.len(), rows.len() - usize::from(late.ends_with("2023")), "{dates}");
+    }
+}
+
+#[test]
 fn a_date_is_carried_past_a_break_only_on_the_drivers_word_and_never_past_another_day() {
     let table = |line| [HEADINGS, "2024-06-13,13:30,25,4,8", ",14:20,35,7,11", line, ",17:05,20,3,7"];
     for line in ["", "Total,,,,19", ",lunch,,,"] {

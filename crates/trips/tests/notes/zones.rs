@@ -33,6 +33,27 @@ fn a_heading_moves_no_time_without_the_drivers_word_since_it_may_speak_of_an_est
 }
 
 #[test]
+fn a_time_under_a_heading_with_the_drivers_zone_is_put_on_the_clock_of_its_rows_city() {
+    for headings in ["Start (ET),End", "Start,End (ET)"] {
+        let header = format!("Date,{headings},City,Miles,Base Pay");
+        let table = [&header, "6/13/2024,13:00,13:25,Chicago,4,8", "6/20/2024,16:00,16:20,Toronto,5,9"];
+        let said = |answers: &[(&str, &str)]| {
+            let mut said = saying(answers);
+            said["city"] = json!({"column": "City"});
+            said["currency"] = json!({"value": "usd"});
+            said["started_at"] = json!({"zone": "America/New_York"});
+            said
+        };
+        assert_eq!(proposed(read(&table, said(&[]))), [("heading_zone", vec![2]), ("city_clock", vec![2])]);
+        let starts = |answer| {
+            let trips = trips(&table, said(&[("heading_zone", answer), ("city_clock", answer)]));
+            Vec::from_iter(trips.iter().map(|it| it.started_at.local().format("%R").to_string()))
+        };
+        assert_eq!(["yes", "no"].map(starts), [["12:00", "16:00"], ["13:00", "16:00"]], "{headings}");
+    }
+}
+
+#[test]
 fn a_column_of_zones_yields_to_the_driver_and_is_asked_about_if_a_time_names_another() {
     let table = |time| format!("{HEADINGS},Time zone\n6/13/2024,{time},25,4,8,ET");
     let ignored = trips(&[&table("7:30 PM")], json!({"ignored": ["Time zone"]}));
