@@ -153,7 +153,8 @@ fn examine(folder: &Folder, displaced: &[(String, Dir)]) -> Result<Storage, File
             Some(part) => parts.push(part),
         }
     }
-    if lacks.is_empty() {
+    // A copy from before a handoff lacks a seat too.
+    if lacks.is_empty() || manifest.is_some() {
         let is_at_hand = |name: &str| displaced.iter().any(|(part, _)| is_within(name, part));
         stale_disks(node, &mounts, &parts)?.iter().filter(|it| !is_at_hand(it)).for_each(|it| lacks.add(it, STALE));
     } else if lacks.is_only(&format!("{DATA}/{MANIFEST}"))
