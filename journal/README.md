@@ -258,3 +258,4 @@ One file for each decision: the problem, the options that were tried, their numb
 - [What surviving bad disks cost](cost-of-surviving-bad-disks.md)
 - [One machine, made hard](hard-bench.md): one committee of 22 beside slow members and in storms, with each wait beside its limit
 - [Full size, a third time](full-size-third-run.md): nothing lost, every target missed, and why the storm did not end
+- [What the fixes cost in plain use](timing-the-fixes.md): plain use against the fourth release, after the fixes of losses and files
