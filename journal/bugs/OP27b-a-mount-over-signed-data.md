@@ -31,8 +31,11 @@ Each has a test in `second_folders.rs`, and so has a handle that kept an unmount
 **KD8** is only partly mended. A merge that found the disk full ended the node, named the wrong disk, and lost the handles. The node now keeps them, says where it lacks room, and tries again each 30 s. It does not serve meanwhile: on that disk alone it would have an old log,
 which is the loss that this entry is about. Going back to the other folder until there is room would serve, and is not built.
 
-A second test of these fixes found two more.
+A second test of these fixes found three more.
 
 - **KE5, fixed.** A disk was tested for being stale only if nothing else lacked, and a copy from before a handoff lacks a seat. So `local start` accepted it, and on all four nodes 40 trips had no holder.
   Both are now said. `a_stale_disk_is_called_so_though_it_lacks_a_later_seat_too` failed without that.
+  That first mend passed its test and not the case itself: the copy's only seat had been released, and so no mark was looked at. A part's first disk now also counts as stale if it lacks anything that is listed.
+- **KE6, partly fixed.** Where `log` had a disk of its own, a copy of all `data` that was mounted under the running node was not merged. The node named only `log`, and after `accept-data` on all four a count gave 20 trips for 40.
+  By KE5's mend it now says that the disk is stale, and how to mount it. It still does not merge: it lets go of its handles when any disk is unmounted. That has no test of its own.
 - **KE4, open.** A node that waits for room keeps that disk busy, and exits if it is detached or covered, since the wait never looks at `data` again. It has no test, and no fix was tried.

@@ -38,6 +38,11 @@ impl Lacks {
         self.all.iter().any(|it| it.1 == how)
     }
 
+    /// Whether any part in a folder is missing.
+    pub fn misses_any_in(&self, folder: &str) -> bool {
+        self.all.iter().any(|(name, how)| *how == super::MISSING && is_within(name, folder))
+    }
+
     /// Whether a part lies in one that is named already.
     pub fn covers(&self, name: &str) -> bool {
         self.all.iter().any(|(folder, _)| is_within(name, folder))

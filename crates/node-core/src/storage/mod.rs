@@ -156,7 +156,10 @@ fn examine(folder: &Folder, displaced: &[(String, Dir)]) -> Result<Storage, File
     // A copy from before a handoff lacks a seat too.
     if lacks.is_empty() || manifest.is_some() {
         let is_at_hand = |name: &str| displaced.iter().any(|(part, _)| is_within(name, part));
-        stale_disks(node, &mounts, &parts)?.iter().filter(|it| !is_at_hand(it)).for_each(|it| lacks.add(it, STALE));
+        stale_disks(node, &mounts, &parts, &lacks)?
+            .iter()
+            .filter(|it| !is_at_hand(it))
+            .for_each(|it| lacks.add(it, STALE));
     } else if lacks.is_only(&format!("{DATA}/{MANIFEST}"))
         && spare::is_data_empty(node)?
         && folder.rules()? == Rules::current()
@@ -172,15 +175,17 @@ fn examine(folder: &Folder, displaced: &[(String, Dir)]) -> Result<Storage, File
 
 /// The parts that have come to be on other disks, and were copied there before the node last signed. A blank disk in the place of
 /// another is none, since that is how a dead one is replaced. Nor is one over a `data` that was empty.
-fn stale_disks(node: &Dir, mounts: &Mounts, listed: &[Part]) -> Result<Vec<String>, FileError> {
+fn stale_disks(node: &Dir, mounts: &Mounts, listed: &[Part], lacks: &Lacks) -> Result<Vec<String>, FileError> {
     let (recorded, data) = (pulse::count(node, PULSE)?, Part::open(node, DATA)?);
     if (mounts.contains_key(DATA) || node.has(spare::SPARE)?) && spare::is_data_empty(node)? {
         return Ok(Vec::new());
     }
     let (all, mut stale) = (|| data.iter().chain(listed.iter().filter(|it| it.name != DATA)), Vec::<String>::new());
     for disk in all().filter(|it| it.is_mounted && mounts.get(&it.name) != Some(&it.birth)) {
+        // Its only seat may be one that has since been released, whose mark is not looked at.
+        let hides_a_part = recorded > 0 && !mounts.contains_key(&disk.name) && lacks.misses_any_in(&disk.name);
         for part in all().filter(|it| is_within(&it.name, &disk.name)) {
-            if !stale.iter().any(|outer| is_within(&disk.name, outer)) && part.is_behind(recorded)? {
+            if !stale.iter().any(|outer| is_within(&disk.name, outer)) && (hides_a_part || part.is_behind(recorded)?) {
                 stale.push(disk.name.clone());
             }
         }

@@ -125,15 +125,20 @@ async fn a_stopped_node_waits_at_a_new_disk_just_if_that_lacks_what_it_has_signe
 /// KE5.
 #[tokio::test(start_paused = true)]
 async fn a_stale_disk_is_called_so_though_it_lacks_a_later_seat_too() {
-    let (machine, running) = Machine::signing().await;
-    let disk = machine.other_disk();
-    let stale = disk.path().join("stale");
-    copy(&machine.data("seats"), &stale);
-    drop(Store::open(machine.data("seats/partition-0-tenure-1/shares")).unwrap());
-    sign(&running, 1);
-    let _unmount = machine.cover("seats", &stale);
-    let advice = machine.folder().misplaced_disk().unwrap().expect("it would be accepted");
-    assert!(advice.contains("to be unmounted") && advice.contains("tenure-1 is missing"), "{advice}");
+    for has_a_listed_seat in [true, false] {
+        let (machine, running) = Machine::signing().await;
+        let disk = machine.other_disk();
+        let stale = disk.path().join("stale");
+        copy(&machine.data("seats"), &stale);
+        if !has_a_listed_seat {
+            fs::rename(stale.join("partition-0-tenure-0"), stale.join("partition-0-tenure-9")).unwrap();
+        }
+        drop(Store::open(machine.data("seats/partition-0-tenure-1/shares")).unwrap());
+        sign(&running, 1);
+        let _unmount = machine.cover("seats", &stale);
+        let advice = machine.folder().misplaced_disk().unwrap().expect("it would be accepted");
+        assert!(advice.contains("to be unmounted") && advice.contains("tenure-1 is missing"), "{advice}");
+    }
 }
 
 #[tokio::test(start_paused = true)]
